@@ -1,5 +1,11 @@
 package io.hotshard.api;
 
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.api.schema.Schema.FunctionSchema;
+import io.hotshard.api.schema.Schema;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,48 +13,99 @@ import org.jspecify.annotations.Nullable;
 
 /** An application's declarations, checked for conflicts and indexed. Immutable. */
 public final class Catalog {
-    private final List<Table<?>> tables;
-    private final List<TransactionFunction<?, ?>> functions;
+    
     private final @Nullable Table<?>[] tablesById = new Table<?>[Table.MAX_ID + 1];
     private final Map<String, Table<?>> tablesByName = new HashMap<>();
     /** Open addressing by function ID, so that a lookup allocates nothing. */
-    private final @Nullable TransactionFunction<?, ?>[] functionSlots;
+    private final @Nullable FunctionSignature[] signatureSlots;
 
+    private final Declarations declarations;
     private final long version;
     private final FunctionMonitor monitor;
+    private final LegacyResults legacyResults;
     private final VersionComparator comparator;
+
+    /** Everything for which application code runs. */
+    private record Declarations(
+            List<Table<?>> tables,
+            List<TransactionFunction<?, ?>> functions,
+            @Nullable Catalog previousRevision,
+            Schema schema) {
+        static Declarations collectFrom(Application application, long version, FunctionMonitor monitor) {
+            List<Table<?>> tables = List.copyOf(application.getTables());
+            List<TransactionFunction<?, ?>> functions = List.copyOf(application.getFunctions());
+            Catalog previousRevision = application instanceof RevisedApplication revised
+                    ? new Catalog(revised.getPreviousRevision(), version, monitor)
+                    : null;
+            return new Declarations(
+                    tables, functions, previousRevision, Schema.describeDeclarations(tables, functions, previousRevision));
+        }
+    }
 
     public Catalog(Application application) {
         this(application, 0, FunctionMonitor.NONE);
     }
 
+    /** version grows with every deploy, a rollback included. */
     public Catalog(Application application, long version, FunctionMonitor monitor) {
         this(application, version, monitor, VersionComparator.NONE);
     }
 
-    /** version grows with every deploy, a rollback included. */
     public Catalog(Application application, long version, FunctionMonitor monitor, VersionComparator comparator) {
+        this(Declarations.collectFrom(application, version, monitor), version, monitor, List.of(), LegacyResults.NONE, comparator);
+    }
+
+    private Catalog(
+            Declarations declarations, long version, FunctionMonitor monitor, List<Schema> history, LegacyResults legacyResults, VersionComparator comparator) {
         this.comparator = comparator;
+        this.declarations = declarations;
         this.version = version;
         this.monitor = monitor;
-        tables = List.copyOf(application.getTables());
-        functions = List.copyOf(application.getFunctions());
-        for (Table<?> table : tables) {
+        this.legacyResults = legacyResults;
+        for (Table<?> table : declarations.tables()) {
             if (tablesById[table.getId()] != null || tablesByName.put(table.getName(), table) != null) {
                 throw new IllegalArgumentException(
                         "table " + table + " with id=" + table.getId() + " repeats another table's name or id");
             }
             tablesById[table.getId()] = table;
         }
-        functionSlots = new TransactionFunction<?, ?>[Integer.highestOneBit(functions.size() + 1) * 8];
-        for (TransactionFunction<?, ?> function : functions) {
-            int slot = findFunctionSlot(function.getId());
-            if (functionSlots[slot] != null) {
-                throw new IllegalArgumentException(
-                        "functions " + function + " and " + functionSlots[slot] + " have the same ID; rename one");
+        Map<Integer, TransactionFunction<?, ?>> functionsById = new HashMap<>();
+        for (TransactionFunction<?, ?> function : declarations.functions()) {
+            TransactionFunction<?, ?> other = functionsById.put(function.getId(), function);
+            if (other != null) {
+                throw new IllegalArgumentException("functions " + function + " and " + other + " have the same ID; rename one");
             }
-            functionSlots[slot] = function;
         }
+        // A previous revision's selector describes earlier releases, and routes no call.
+        Stream<Schema> revisions =
+                Stream.ofNullable(declarations.previousRevision()).map(revision -> revision.getSchema().removeHomes());
+        Map<Integer, List<FunctionSchema>> schemasById = Stream.of(Stream.of(declarations.schema()), history.stream(), revisions)
+                .flatMap(schemas -> schemas)
+                .flatMap(schema -> schema.functions().stream())
+                .collect(Collectors.groupingBy(function -> function.name().hashCode()));
+        signatureSlots = new FunctionSignature[Integer.highestOneBit(schemasById.size() + 1) * 8];
+        for (Map.Entry<Integer, List<FunctionSchema>> entry : schemasById.entrySet()) {
+            signatureSlots[findSlot(entry.getKey())] =
+                    FunctionSignature.mergeDeclarations(functionsById.get(entry.getKey()), entry.getValue());
+        }
+    }
+
+    /** Returns this version for a cluster that has run the schemas of history, with which it must be compatible. */
+    public Catalog withHistory(List<Schema> history, LegacyResults newLegacyResults) {
+        return new Catalog(declarations, version, monitor, history, newLegacyResults, comparator);
+    }
+
+    public Schema getSchema() {
+        return declarations.schema();
+    }
+
+    /** Returns null unless the application is a {@link RevisedApplication}. */
+    public @Nullable Catalog findPreviousRevision() {
+        return declarations.previousRevision();
+    }
+
+    public LegacyResults getLegacyResults() {
+        return legacyResults;
     }
 
     public long getVersion() {
@@ -64,11 +121,11 @@ public final class Catalog {
     }
 
     public List<Table<?>> getTables() {
-        return tables;
+        return declarations.tables();
     }
 
     public List<TransactionFunction<?, ?>> getFunctions() {
-        return functions;
+        return declarations.functions();
     }
 
     public @Nullable Table<?> findTable(int tableId) {
@@ -80,7 +137,8 @@ public final class Catalog {
     }
 
     public @Nullable TransactionFunction<?, ?> findFunction(int functionId) {
-        return functionSlots[findFunctionSlot(functionId)];
+        FunctionSignature signature = findSignature(functionId);
+        return signature == null ? null : signature.function();
     }
 
     public @Nullable TransactionFunction<?, ?> findFunction(String name) {
@@ -88,11 +146,21 @@ public final class Catalog {
         return function != null && function.getName().equals(name) ? function : null;
     }
 
-    private int findFunctionSlot(int functionId) {
-        int mask = functionSlots.length - 1;
+    /** Also finds the functions that only the history declares. */
+    public @Nullable FunctionSignature findSignature(int functionId) {
+        return signatureSlots[findSlot(functionId)];
+    }
+
+    public @Nullable FunctionSignature findSignature(String name) {
+        FunctionSignature signature = findSignature(name.hashCode());
+        return signature != null && signature.name().equals(name) ? signature : null;
+    }
+
+    private int findSlot(int functionId) {
+        int mask = signatureSlots.length - 1;
         for (int slot = functionId & mask; ; slot = (slot + 1) & mask) {
-            TransactionFunction<?, ?> function = functionSlots[slot];
-            if (function == null || function.getId() == functionId) {
+            FunctionSignature signature = signatureSlots[slot];
+            if (signature == null || signature.id() == functionId) {
                 return slot;
             }
         }

@@ -107,6 +107,10 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return homeKind;
     }
 
+    public ToLongFunction<A> getHomeSelector() {
+        return homeSelector;
+    }
+
     public long hashHomePartition(A arguments) {
         return homeKind.hashPartition(homeSelector.applyAsLong(arguments));
     }
@@ -146,6 +150,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     }
 
     /** Collects a declaration; {@link #reads} or {@link #writes} completes it. */
+    @SuppressWarnings("overloads") // A lambda selects the homeIn with the more specific interface.
     public static final class Builder<A extends Record, V extends Record> {
         private final String name;
         private final Class<A> argumentType;
@@ -164,7 +169,15 @@ public final class TransactionFunction<A extends Record, V extends Record> {
             this.valueType = valueType;
         }
 
-        /** Names the partition on whose shard the function runs. */
+        /**
+         * Names the partition on whose shard the function runs. Prefer a selector that only returns a component, such as
+         * {@code Deposit::fanId}: a partition ID that is computed costs each write a second commit.
+         */
+        public Builder<A, V> homeIn(PartitionKind kind, PartitionSelector<A> partitionIdSelector) {
+            return homeIn(kind, (ToLongFunction<A>) partitionIdSelector);
+        }
+
+        /** Does the same with a selector that is held in a variable. */
         public Builder<A, V> homeIn(PartitionKind kind, ToLongFunction<A> partitionIdSelector) {
             homeKind = kind;
             homeSelector = partitionIdSelector;

@@ -1,5 +1,6 @@
 package io.hotshard.server.application;
 
+import io.hotshard.api.schema.HomeInference;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.net.URL;
@@ -23,7 +24,7 @@ import org.objectweb.asm.Opcodes;
  * Defines the classes of one jar, with the calls of {@link ExecutionGuard} inserted. The jar's classes take precedence
  * over the server's, so that it can carry its own libraries, or a new version of the bundled application.
  */
-final class ApplicationClassLoader extends ClassLoader {
+final class ApplicationClassLoader extends ClassLoader implements HomeInference.RewritingLoader {
     static final String NAME = "application";
 
     /** The server and the application exchange objects of these packages, so a copy in the jar is ignored. */
@@ -110,6 +111,12 @@ final class ApplicationClassLoader extends ClassLoader {
         return defineClass(name, instrumented, 0, instrumented.length);
     }
 
+    @Override
+    public byte @Nullable [] findRewrittenClassFile(String className) {
+        byte[] classFile = findClassFile(className);
+        return classFile == null ? null : instrumentClass(classFile);
+    }
+
     private byte @Nullable [] findClassFile(String className) {
         return SHARED_PREFIXES.stream().anyMatch(className::startsWith)
                 ? null
@@ -127,7 +134,7 @@ final class ApplicationClassLoader extends ClassLoader {
                 boolean countsEntries = (access & Opcodes.ACC_SYNTHETIC) != 0
                         || callbacks.isCallback(name, descriptor)
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
-                MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
+                MethodVisitor output = new SelectorRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
                 return new GuardInserter(countsEntries, new ServiceLoaderRewriter(reader.getClassName(), output));
             }
         };

@@ -1,5 +1,7 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.schema.SchemaComparison;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RevisedApplication;
@@ -47,7 +49,7 @@ public final class ApplicationCode {
 
     /** Stores this code as a version. One trailing line break in the schema for each revision tells revisions apart. */
     Version writeVersion(int revision, Blob.PartWriter writer) throws IOException {
-        String schemaJson = Deployment.MAPPER.writeValueAsString(describeSchema()) + "\n".repeat(revision);
+        String schemaJson = Deployment.MAPPER.writeValueAsString(describeSchema().removeHomes()).replace(",\"home\":null,\"revised\":false", "") + "\n".repeat(revision);
         return new Version(
                 jar == null ? null : Blob.writeContent(jar, writer),
                 Blob.writeContent(schemaJson.getBytes(StandardCharsets.UTF_8), writer));

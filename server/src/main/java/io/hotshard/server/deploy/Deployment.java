@@ -1,5 +1,7 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.schema.SchemaComparison;
+import io.hotshard.api.schema.Schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;

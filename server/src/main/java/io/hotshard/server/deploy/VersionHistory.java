@@ -1,5 +1,7 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.schema.SchemaComparison;
+import io.hotshard.api.schema.Schema;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;

@@ -1,5 +1,7 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.schema.SchemaComparison;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -379,7 +381,7 @@ final class VersionRegistry implements AutoCloseable {
         }
         List<Version> versions = new ArrayList<>(listStoredDeployedVersions());
         boolean hasRunPreviousRevision = !isFirstStart && configured.countRevisions() > 0;
-        if (hasRunPreviousRevision || deployment.readSchemas(this::readPart).contains(configured.describeSchema())) {
+        if (hasRunPreviousRevision || deployment.readSchemas(this::readPart).contains(configured.describeSchema().removeHomes())) {
             versions.add(configured.writeVersion(0, files::writePart));
         }
         return recordUse(VersionHistory.EMPTY, versions);

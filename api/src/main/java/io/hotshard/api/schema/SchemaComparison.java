@@ -1,15 +1,15 @@
-package io.hotshard.server.deploy;
+package io.hotshard.api.schema;
 
-import io.hotshard.server.deploy.Schema.Field;
-import io.hotshard.server.deploy.Schema.FunctionSchema;
-import io.hotshard.server.deploy.Schema.TableSchema;
+import io.hotshard.api.schema.Schema.Field;
+import io.hotshard.api.schema.Schema.FunctionSchema;
+import io.hotshard.api.schema.Schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The differences between two schemas. Fields and enum constants are stored by index, so they can only be appended. */
-final class SchemaComparison {
+public final class SchemaComparison {
     /** Changes that would misread stored rows, results or scheduled calls, or the arguments of old clients. */
     private final List<String> conflicts = new ArrayList<>();
     /** What the new schema lacks. Its data stays stored, but clients that use it would fail. */
@@ -23,8 +23,8 @@ final class SchemaComparison {
     }
 
     /** Returns why candidate cannot replace active. history holds every schema that has run, active included. */
-    static List<String> findProblems(List<Schema> history, Schema active, Schema candidate, boolean allowRemovals) {
-        boolean rollback = history.contains(candidate);
+    public static List<String> findProblems(List<Schema> history, Schema active, Schema candidate, boolean allowRemovals) {
+        boolean rollback = history.contains(candidate) || history.contains(candidate.removeHomes());
         List<String> problems = new ArrayList<>();
         for (Schema oldSchema : history) {
             SchemaComparison comparison = new SchemaComparison(oldSchema, candidate);
@@ -33,11 +33,34 @@ final class SchemaComparison {
                 problems.addAll(comparison.newRequiredArguments);
             }
         }
+        candidate.functions().forEach(function -> findHomeChange(history, function).ifPresent(problems::add));
         if (problems.isEmpty() && !rollback && !allowRemovals) {
             new SchemaComparison(active, candidate)
                     .removals.forEach(subject -> problems.add(subject + " is removed; confirm with --allow-removals"));
         }
         return problems.stream().distinct().toList();
+    }
+
+    /** Stored results and home records are found by the rule under which they were stored, so it never changes. */
+    private static Optional<String> findHomeChange(List<Schema> history, FunctionSchema function) {
+        List<FunctionSchema> declarations = history.stream()
+                .flatMap(schema -> schema.functions().stream())
+                .filter(declaration -> declaration.name().equals(function.name()))
+                .toList();
+        HomeRule home = FunctionSignature.findEffectiveHome(declarations);
+        String newHome = function.home();
+        if (home == null
+                || newHome == null
+                || newHome.equals(home.toString())
+                || (home.equals(HomeRule.COMPUTED) && function.revised())) {
+            return Optional.empty();
+        }
+        boolean involvesComputedHome = home.equals(HomeRule.COMPUTED) || newHome.equals(HomeRule.COMPUTED.toString());
+        return Optional.of("the home partition of function " + function.name() + " changes from " + home + " to " + newHome
+                + "; keep it, or give the function a new name"
+                + (involvesComputedHome
+                        ? " (a home is computed unless homeIn only returns a constant, or a required argument that no constructor assigns)"
+                        : ""));
     }
 
     private void compareTable(TableSchema oldTable, Schema newSchema) {
@@ -76,7 +99,11 @@ final class SchemaComparison {
         requireEqual("the name with the ID of " + subject, oldFunction.name(), newFunction.name());
         requireEqual("the home partition kind of " + subject, oldFunction.homeKind(), newFunction.homeKind());
         requireEqual("readOnly of " + subject, oldFunction.readOnly(), newFunction.readOnly());
-        compareFields(subject + " argument ", oldFunction.arguments(), newFunction.arguments(), false);
+        // The previous revision still declares the arguments that a revised function has lost.
+        List<Field> oldArguments = newFunction.revised()
+                ? oldFunction.arguments().stream().limit(newFunction.arguments().size()).toList()
+                : oldFunction.arguments();
+        compareFields(subject + " argument ", oldArguments, newFunction.arguments(), false);
         compareFields(subject + " result field ", oldFunction.value(), newFunction.value(), false);
         compareConstants(subject + " rejection ", oldFunction.rejections(), newFunction.rejections(), false);
         skipCommonPrefix(newFunction.arguments(), oldFunction.arguments())

@@ -1,5 +1,7 @@
-package io.hotshard.server.deploy;
+package io.hotshard.api.schema;
 
+import io.hotshard.api.RevisedApplication;
+import org.jspecify.annotations.Nullable;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Key;
 import io.hotshard.api.PartitionId;
@@ -20,6 +22,12 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
     public record TableSchema(
             int id, String name, String partitionKind, boolean lendable, List<String> keys, List<Field> fields) {}
 
+    /**
+     * One version of a function.
+     *
+     * @param home the text of a {@link HomeRule}; null if the function is internal, or a release without such rules stored it
+     * @param revised whether the previous revision of a {@link RevisedApplication} declares it
+     */
     public record FunctionSchema(
             String name,
             String homeKind,
@@ -27,11 +35,19 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
             boolean internal,
             List<Field> arguments,
             List<Field> value,
-            List<String> rejections) {}
+            List<String> rejections,
+            @Nullable String home,
+            boolean revised) {
+        public FunctionSchema removeHome() {
+            return new FunctionSchema(name, homeKind, readOnly, internal, arguments, value, rejections, null, false);
+        }
+    }
 
     /** type is a text such as "optional list of record". fields and constants belong to the innermost type. */
     public record Field(String name, String type, List<Field> fields, List<String> constants) {
-        private static final String OPTIONAL_PREFIX = "optional ";
+        static final String OPTIONAL_PREFIX = "optional ";
+        static final String ELEMENT_SEPARATOR = " of ";
+        static final String OPAQUE_ID_SUFFIX = " with @OpaqueId";
 
         boolean canBeAbsent() {
             return type.startsWith(OPTIONAL_PREFIX);
@@ -39,18 +55,30 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
     }
 
     public static Schema describeCatalog(Catalog catalog) {
+        return catalog.getSchema();
+    }
+
+    /** previousRevision is null unless the declarations are those of a {@link RevisedApplication}. */
+    public static Schema describeDeclarations(
+            List<Table<?>> tables, List<TransactionFunction<?, ?>> functions, @Nullable Catalog previousRevision) {
         return new Schema(
-                catalog.getTables().stream()
+                tables.stream()
                         .map(Schema::describeTable)
                         .sorted(Comparator.comparingInt(TableSchema::id))
                         .toList(),
-                catalog.getFunctions().stream()
-                        .map(Schema::describeFunction)
+                functions.stream()
+                        .map(function -> describeFunction(
+                                function, previousRevision != null && previousRevision.findFunction(function.getId()) != null))
                         .sorted(Comparator.comparing(FunctionSchema::name))
                         .toList());
     }
 
-    static TableSchema describeTable(Table<?> table) {
+    /** Returns this schema as a release without home rules stored it. */
+    public Schema removeHomes() {
+        return new Schema(tables, functions.stream().map(FunctionSchema::removeHome).toList());
+    }
+
+    public static TableSchema describeTable(Table<?> table) {
         List<Component> components = RecordSchema.getSchema(table.getRowType()).components();
         List<Component> keys = Stream.of(PartitionId.class, Key.class)
                 .flatMap(annotation -> components.stream()
@@ -70,7 +98,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                         .toList());
     }
 
-    private static FunctionSchema describeFunction(TransactionFunction<?, ?> function) {
+    private static FunctionSchema describeFunction(TransactionFunction<?, ?> function, boolean isRevised) {
         return new FunctionSchema(
                 function.getName(),
                 function.getHomeKind().getName(),
@@ -78,10 +106,11 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                 function.isInternal(),
                 describeFields(function.getArgumentType()),
                 describeFields(function.getValueType()),
-                function.getRejections().stream().map(Enum::name).toList());
+                function.getRejections().stream().map(Enum::name).toList(),
+ function.isInternal() ? null : HomeInference.inferHome(function).toString(), isRevised);
     }
 
-    private static List<Field> describeFields(Class<?> recordType) {
+    static List<Field> describeFields(Class<?> recordType) {
         return RecordSchema.getSchema(recordType).components().stream()
                 .map(Schema::describeField)
                 .toList();
@@ -91,7 +120,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
         Class<?> javaType = component.type().getInnermostType().javaType();
         return new Field(
                 component.getName(),
-                formatType(component.type()) + (component.opaqueId() ? " with @OpaqueId" : ""),
+                formatType(component.type()) + (component.opaqueId() ? Field.OPAQUE_ID_SUFFIX : ""),
                 javaType.isRecord() ? describeFields(javaType) : List.of(),
                 javaType.isEnum()
                         ? Arrays.stream(javaType.getEnumConstants())
@@ -102,7 +131,11 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
 
     private static String formatType(ValueType type) {
         return (type.optional() ? Field.OPTIONAL_PREFIX : "")
-                + type.kind().name().toLowerCase(Locale.ROOT)
-                + (type.elementType() == null ? "" : " of " + formatType(type.elementType()));
+                + formatKind(type.kind())
+                + (type.elementType() == null ? "" : Field.ELEMENT_SEPARATOR + formatType(type.elementType()));
     }
+
+static String formatKind(ValueType.Kind kind) {
+return kind.name().toLowerCase(Locale.ROOT);
+}
 }

@@ -1,0 +1,95 @@
+package io.hotshard.api.schema;
+
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.schema.Schema.FunctionSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node needs to encode and route the calls of one function, in all its versions, without application code.
+ *
+ * @param function null if the running version lacks it
+ * @param mayChangeArguments whether the running constructor can change the encoding of the arguments
+ * @param versions the distinct declarations that clients could call, the running one first
+ */
+public record FunctionSignature(
+        int id,
+        String name,
+        @Nullable TransactionFunction<?, ?> function,
+        boolean readOnly,
+        PartitionKind homeKind,
+        HomeRule home,
+        boolean mayChangeArguments,
+        List<Version> versions) {
+    public record Version(ValueSchema arguments, ValueSchema value, List<String> rejections) {}
+
+    /** declarations are all those of one function, starting with that of function. */
+    public static FunctionSignature mergeDeclarations(
+            @Nullable TransactionFunction<?, ?> function, List<FunctionSchema> declarations) {
+        FunctionSchema first = declarations.get(0);
+        List<FunctionSchema> callable = new ArrayList<>(declarations);
+        callable.removeIf(FunctionSchema::internal);
+        return new FunctionSignature(
+                first.name().hashCode(),
+                first.name(),
+                function,
+                first.readOnly(),
+                PartitionKind.define(first.homeKind()),
+                Objects.requireNonNullElse(findEffectiveHome(callable), HomeRule.COMPUTED),
+                function != null && !first.readOnly() && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),
+                callable.stream()
+                        .map(declaration -> new Version(
+                                ValueSchema.parseFields(declaration.arguments()),
+                                ValueSchema.parseFields(declaration.value()),
+                                declaration.rejections()))
+                        .distinct()
+                        .toList());
+    }
+
+    /**
+     * Returns the rule by which a cluster that has run declarations routes calls, or null if they name none. A home that
+     * was once computed stays so, because its home records can still exist.
+     */
+    static @Nullable HomeRule findEffectiveHome(List<FunctionSchema> declarations) {
+        List<HomeRule> homes = declarations.stream()
+                .map(FunctionSchema::home)
+                .filter(Objects::nonNull)
+                .map(HomeRule::parseText)
+                .toList();
+        return homes.isEmpty() ? null : homes.contains(HomeRule.COMPUTED) ? HomeRule.COMPUTED : homes.get(0);
+    }
+
+    public boolean hasComputedHome() {
+        return home instanceof HomeRule.Computed;
+    }
+
+    /** Returns the hash of the home partition, which must not be computed. Throws MalformedDataException. */
+    public long hashDeclaredHome(ByteReader arguments) {
+        if (home instanceof HomeRule.Constant constant) {
+            return homeKind.hashPartition(constant.partitionId());
+        }
+        List<String> path = ((HomeRule.Argument) home).path();
+        ValueSchema parent = findArgumentsWith(path.get(0));
+        for (int depth = 0; depth < path.size(); depth++) {
+            int componentIndex = parent.findComponentIndex(path.get(depth));
+            for (int index = 0; index < componentIndex; index++) {
+                parent.children().get(index).skipValue(arguments);
+            }
+            parent = parent.children().get(componentIndex);
+        }
+        return homeKind.hashPartition(arguments.readSignedVarLong());
+    }
+
+    /** A version whose schema has no home can lack the component. */
+    private ValueSchema findArgumentsWith(String componentName) {
+        int index = 0;
+        while (versions.get(index).arguments().findComponentIndex(componentName) < 0) {
+            index++;
+        }
+        return versions.get(index).arguments();
+    }
+}

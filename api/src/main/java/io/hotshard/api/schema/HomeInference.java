@@ -1,0 +1,168 @@
+package io.hotshard.api.schema;
+
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.RecordSchema.Component;
+import io.hotshard.api.schema.MethodCode.Instruction;
+import java.io.Serializable;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/**
+ * Derives a function's {@link HomeRule} by evaluating its selector's bytecode symbolically. The home is declared if the
+ * selector, without any branch or arithmetic, returns a constant, or a required component that no constructor assigns.
+ *
+ * <p>The rule decides where results are stored, so a later release must infer the same rule from the same jar.
+ */
+public final class HomeInference {
+    private static final int MAX_CALL_DEPTH = 8;
+
+    /** A class loader that defines other bytecode than its resources hold. */
+    public interface RewritingLoader {
+        byte @Nullable [] findRewrittenClassFile(String className);
+    }
+
+    private sealed interface Value {}
+
+    /** The arguments, if path is empty, or one of their nested components. */
+    private record ComponentValue(List<String> path, Class<?> type) implements Value {}
+
+    private record ConstantValue(long number) implements Value {}
+
+    private final ClassLoader loader;
+
+    private HomeInference(ClassLoader loader) {
+        this.loader = loader;
+    }
+
+    static HomeRule inferHome(TransactionFunction<?, ?> function) {
+        Object selector = function.getHomeSelector();
+        SerializedLambda lambda = describeLambda(selector);
+        if (lambda == null || lambda.getCapturedArgCount() > 0) {
+            return HomeRule.COMPUTED;
+        }
+        Instruction invocation = new Instruction(
+                lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeStatic
+                        ? Opcodes.INVOKESTATIC
+                        : Opcodes.INVOKEVIRTUAL,
+                0,
+                lambda.getImplClass(),
+                lambda.getImplMethodName(),
+                lambda.getImplMethodSignature());
+        List<Value> stack = new ArrayList<>(List.of(new ComponentValue(List.of(), function.getArgumentType())));
+        if (!new HomeInference(selector.getClass().getClassLoader()).tryInvoke(invocation, stack, 0)) {
+            return HomeRule.COMPUTED;
+        }
+        Value result = popValue(stack);
+        return result instanceof ComponentValue component
+                ? new HomeRule.Argument(component.path())
+                : new HomeRule.Constant(((ConstantValue) result).number());
+    }
+
+    /** Returns null unless selector is a serializable lambda or method reference. */
+    private static @Nullable SerializedLambda describeLambda(Object selector) {
+        if (!(selector instanceof Serializable) || !selector.getClass().isHidden()) {
+            return null;
+        }
+        try {
+            Method writeReplace = selector.getClass().getDeclaredMethod("writeReplace");
+            writeReplace.setAccessible(true);
+            return (SerializedLambda) writeReplace.invoke(selector);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot inspect " + selector.getClass().getName(), e);
+        }
+    }
+
+    /** Replaces the operands of invocation on stack with its result. Returns false if that is unknown. */
+    private boolean tryInvoke(Instruction invocation, List<Value> stack, int depth) {
+        boolean isStatic = invocation.opcode() == Opcodes.INVOKESTATIC;
+        Type[] parameterTypes = Type.getArgumentTypes(invocation.descriptor());
+        List<Value> parameters = stack.subList(stack.size() - parameterTypes.length, stack.size());
+        Map<Long, Value> valuesBySlot = new HashMap<>();
+        long slot = isStatic ? 0 : 1;
+        for (Type type : parameterTypes) {
+            valuesBySlot.put(slot, parameters.remove(0));
+            slot += type.getSize();
+        }
+        String owner = invocation.owner();
+        if (!isStatic) {
+            ComponentValue receiver = (ComponentValue) popValue(stack);
+            if (isUnboxing(receiver.type(), invocation.name())) {
+                return stack.add(receiver);
+            }
+            valuesBySlot.put(0L, receiver);
+            // A record is final, so its own method is the one that runs.
+            owner = Type.getInternalName(receiver.type());
+        }
+        if (Type.getReturnType(invocation.descriptor()).equals(Type.VOID_TYPE)) {
+            // A check can throw, but it cannot change a record or a number.
+            return true;
+        }
+        List<Instruction> code = depth < MAX_CALL_DEPTH
+                ? MethodCode.readInstructions(loader, owner, invocation.name(), invocation.descriptor())
+                : List.of();
+        Value result = evaluateCode(code, valuesBySlot, depth + 1);
+        return result != null && stack.add(result);
+    }
+
+    /** Returns null if the result is unknown. */
+    private @Nullable Value evaluateCode(List<Instruction> code, Map<Long, Value> valuesBySlot, int depth) {
+        List<Value> stack = new ArrayList<>();
+        for (Instruction instruction : code) {
+            if (instruction.opcode() >= Opcodes.IRETURN && instruction.opcode() <= Opcodes.ARETURN) {
+                return popValue(stack);
+            }
+            boolean isKnown = switch (instruction.opcode()) {
+                case Opcodes.CHECKCAST, Opcodes.I2L -> true;
+                case Opcodes.LDC -> stack.add(new ConstantValue(instruction.operand()));
+                case Opcodes.ALOAD, Opcodes.ILOAD, Opcodes.LLOAD ->
+                    stack.add(Objects.requireNonNull(valuesBySlot.get(instruction.operand())));
+                case Opcodes.ASTORE, Opcodes.ISTORE, Opcodes.LSTORE -> {
+                    valuesBySlot.put(instruction.operand(), popValue(stack));
+                    yield true;
+                }
+                case Opcodes.GETFIELD -> tryReadComponent(instruction.name(), stack);
+                case Opcodes.INVOKESTATIC, Opcodes.INVOKEVIRTUAL, Opcodes.INVOKEINTERFACE ->
+                    tryInvoke(instruction, stack, depth);
+                default -> false;
+            };
+            if (!isKnown) {
+                return null;
+            }
+        }
+        return null;
+    }
+
+    private static boolean tryReadComponent(String name, List<Value> stack) {
+        ComponentValue parent = (ComponentValue) popValue(stack);
+        if (!parent.type().isRecord()) {
+            return false;
+        }
+        for (Component component : ConstructorAnalysis.listPreservedComponents(parent.type())) {
+            if (component.getName().equals(name) && !component.type().optional()) {
+                List<String> path = Stream.concat(parent.path().stream(), Stream.of(name)).toList();
+                return stack.add(new ComponentValue(path, component.type().javaType()));
+            }
+        }
+        return false;
+    }
+
+    private static boolean isUnboxing(Class<?> type, String methodName) {
+        return methodName.equals("longValue")
+                ? type == Long.class || type == Integer.class
+                : methodName.equals("intValue") && type == Integer.class;
+    }
+
+    private static Value popValue(List<Value> stack) {
+        return stack.remove(stack.size() - 1);
+    }
+}

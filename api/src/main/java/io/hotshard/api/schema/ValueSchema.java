@@ -1,0 +1,94 @@
+package io.hotshard.api.schema;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ValueType.Kind;
+import io.hotshard.api.schema.Schema.Field;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * A parsed {@link Field}, with which a value is encoded and decoded without the application's classes.
+ *
+ * @param name that of the component that is or contains the value; empty for a top-level record
+ * @param children the components of a RECORD, or the one element type of a LIST
+ */
+public record ValueSchema(
+        String name, Kind kind, boolean optional, boolean opaqueId, List<ValueSchema> children, List<String> constants) {
+    private static final ClassValue<ValueSchema> RECORD_SCHEMAS = new ClassValue<>() {
+        @Override
+        protected ValueSchema computeValue(Class<?> recordType) {
+            return parseFields(Schema.describeFields(recordType));
+        }
+    };
+
+    public static ValueSchema describeRecord(Class<?> recordType) {
+        return RECORD_SCHEMAS.get(recordType);
+    }
+
+    /** Returns the schema of a top-level record. */
+    static ValueSchema parseFields(List<Field> fields) {
+        return parseField(new Field("", Schema.formatKind(Kind.RECORD), fields, List.of()));
+    }
+
+    public ValueSchema getElement() {
+        return children.get(0);
+    }
+
+    /** Returns -1 if this record has no such component. */
+    public int findComponentIndex(String componentName) {
+        for (int index = 0; index < children.size(); index++) {
+            if (children.get(index).name.equals(componentName)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Reads the flag of an optional value. Returns whether the value follows. */
+    public boolean readPresence(ByteReader input) {
+        return !optional || input.readBoolean();
+    }
+
+    public void skipValue(ByteReader input) {
+        if (readPresence(input)) {
+            skipPresentValue(input);
+        }
+    }
+
+    void skipPresentValue(ByteReader input) {
+        switch (kind) {
+            case BOOLEAN -> input.readBoolean();
+            case INT, LONG, ENUM -> input.readVarLong();
+            case DOUBLE -> input.readDouble();
+            case STRING, BYTE_ARRAY -> input.skipBytes(input.readLength());
+            case INT_ARRAY -> skipElements(input, input::readVarLong);
+            case LONG_ARRAY -> skipElements(input, input::readLong);
+            case LIST -> skipElements(input, () -> getElement().skipValue(input));
+            case RECORD -> children.forEach(component -> component.skipValue(input));
+        }
+    }
+
+    private static void skipElements(ByteReader input, Runnable skipElement) {
+        for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
+            skipElement.run();
+        }
+    }
+
+    private static ValueSchema parseField(Field field) {
+        String type = field.type().substring(field.canBeAbsent() ? Field.OPTIONAL_PREFIX.length() : 0);
+        String kindName = type.split(" ", 2)[0];
+        Kind kind = Kind.valueOf(kindName.toUpperCase(Locale.ROOT));
+        List<Field> children = field.fields();
+        if (kind == Kind.LIST) {
+            String elementType = type.substring(kindName.length() + Field.ELEMENT_SEPARATOR.length());
+            children = List.of(new Field(field.name(), elementType, field.fields(), field.constants()));
+        }
+        return new ValueSchema(
+                field.name(),
+                kind,
+                field.canBeAbsent(),
+                type.endsWith(Field.OPAQUE_ID_SUFFIX),
+                children.stream().map(ValueSchema::parseField).toList(),
+                field.constants());
+    }
+}
