@@ -2,18 +2,18 @@ package io.hotshard.api;
 
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.FunctionSignature;
-import io.hotshard.api.schema.Schema.FunctionSchema;
 import io.hotshard.api.schema.Schema;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import io.hotshard.api.schema.Schema.FunctionSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An application's declarations, checked for conflicts and indexed. Immutable. */
 public final class Catalog {
-    
+
     private final @Nullable Table<?>[] tablesById = new Table<?>[Table.MAX_ID + 1];
     private final Map<String, Table<?>> tablesByName = new HashMap<>();
     /** Open addressing by function ID, so that a lookup allocates nothing. */
@@ -38,7 +38,10 @@ public final class Catalog {
                     ? new Catalog(revised.getPreviousRevision(), version, monitor)
                     : null;
             return new Declarations(
-                    tables, functions, previousRevision, Schema.describeDeclarations(tables, functions, previousRevision));
+                    tables,
+                    functions,
+                    previousRevision,
+                    Schema.describeDeclarations(tables, functions, previousRevision));
         }
     }
 
@@ -52,11 +55,22 @@ public final class Catalog {
     }
 
     public Catalog(Application application, long version, FunctionMonitor monitor, VersionComparator comparator) {
-        this(Declarations.collectFrom(application, version, monitor), version, monitor, List.of(), LegacyResults.NONE, comparator);
+        this(
+                Declarations.collectFrom(application, version, monitor),
+                version,
+                monitor,
+                List.of(),
+                LegacyResults.NONE,
+                comparator);
     }
 
     private Catalog(
-            Declarations declarations, long version, FunctionMonitor monitor, List<Schema> history, LegacyResults legacyResults, VersionComparator comparator) {
+            Declarations declarations,
+            long version,
+            FunctionMonitor monitor,
+            List<Schema> history,
+            LegacyResults legacyResults,
+            VersionComparator comparator) {
         this.comparator = comparator;
         this.declarations = declarations;
         this.version = version;
@@ -73,13 +87,15 @@ public final class Catalog {
         for (TransactionFunction<?, ?> function : declarations.functions()) {
             TransactionFunction<?, ?> other = functionsById.put(function.getId(), function);
             if (other != null) {
-                throw new IllegalArgumentException("functions " + function + " and " + other + " have the same ID; rename one");
+                throw new IllegalArgumentException(
+                        "functions " + function + " and " + other + " have the same ID; rename one");
             }
         }
         // A previous revision's selector describes earlier releases, and routes no call.
-        Stream<Schema> revisions =
-                Stream.ofNullable(declarations.previousRevision()).map(revision -> revision.getSchema().removeHomes());
-        Map<Integer, List<FunctionSchema>> schemasById = Stream.of(Stream.of(declarations.schema()), history.stream(), revisions)
+        Stream<Schema> revisions = Stream.ofNullable(declarations.previousRevision())
+                .map(revision -> revision.getSchema().removeHomes());
+        Map<Integer, List<FunctionSchema>> schemasById = Stream.of(
+                        Stream.of(declarations.schema()), history.stream(), revisions)
                 .flatMap(schemas -> schemas)
                 .flatMap(schema -> schema.functions().stream())
                 .collect(Collectors.groupingBy(function -> function.name().hashCode()));

@@ -52,12 +52,12 @@ public final class CallFrame {
 
     /**
      * Replaces the function ID of a call that no version above maxCatalogVersion may execute. The arguments then end with
-     * {jarId:8}* jarCount:1 functionId:4 maxCatalogVersion:8. A later version answers with the stored result, or with
+     * {jarId:8}* jarCount:1 flags:1 functionId:4 maxCatalogVersion:8. A later version answers with the stored result, or with
      * UNKNOWN_FUNCTION. All configured jars have version 0, so unless jarCount is 0, one that is not listed does too.
      */
     private static final int VERSIONED_FUNCTION_ID = 3;
 
-    private static final int VERSION_SUFFIX_BYTES = 1 + Integer.BYTES + Long.BYTES;
+    private static final int VERSION_SUFFIX_BYTES = 2 + Integer.BYTES + Long.BYTES;
     private static final int MAX_JAR_COUNT = 255;
 
     /** The maxCatalogVersion of a call that every version may execute. */
@@ -200,8 +200,9 @@ public final class CallFrame {
             long requestIdLow,
             byte[] arguments,
             long maxCatalogVersion,
-            List<Long> jarIds) {
-        if (maxCatalogVersion == ANY_VERSION) {
+            List<Long> jarIds,
+            int flags) {
+        if (maxCatalogVersion == ANY_VERSION && flags == CallFlags.NONE) {
             writeCall(writer, callId, functionId, partitionHash, requestIdHigh, requestIdLow, arguments);
             return;
         }
@@ -212,8 +213,9 @@ public final class CallFrame {
             LONG.set(content, arguments.length + index * Long.BYTES, (long) jarIds.get(index));
         }
         content[suffixOffset] = (byte) jarCount;
-        INT.set(content, suffixOffset + 1, functionId);
-        LONG.set(content, suffixOffset + 1 + Integer.BYTES, maxCatalogVersion);
+        content[suffixOffset + 1] = (byte) flags;
+        INT.set(content, suffixOffset + 2, functionId);
+        LONG.set(content, suffixOffset + 2 + Integer.BYTES, maxCatalogVersion);
         writeCall(writer, callId, VERSIONED_FUNCTION_ID, partitionHash, requestIdHigh, requestIdLow, content);
     }
 
@@ -342,6 +344,11 @@ public final class CallFrame {
     public int getFunctionId() {
         return (int) INT.get(
                 frame, isVersioned() ? nextCallOffset - Long.BYTES - Integer.BYTES : callOffset + FUNCTION_ID_OFFSET);
+    }
+
+    /** Returns the current call's {@link CallFlags}. */
+    public int getCallFlags() {
+        return isVersioned() ? frame[nextCallOffset - VERSION_SUFFIX_BYTES + 1] : CallFlags.NONE;
     }
 
     public long getMaxCatalogVersion() {

@@ -47,7 +47,7 @@ final class VersionedCallTest {
     private static byte[] encodeCall(List<Long> jarIds) {
         ByteWriter writer = new ByteWriter();
         CallFrame.writeHeader(writer, 0, Priority.NORMAL, 1000);
-        CallFrame.writeCall(writer, 1, FUNCTION_ID, 2, 3, 4, new byte[ARGUMENT_BYTES], 0, jarIds);
+        CallFrame.writeCall(writer, 1, FUNCTION_ID, 2, 3, 4, new byte[ARGUMENT_BYTES], 0, jarIds, CallFlags.NONE);
         return writer.toByteArray();
     }
 

@@ -56,7 +56,8 @@ final class DirectCall implements ClientConnection {
                 requestId.lowBits(),
                 arguments.toByteArray(),
                 maxCatalogVersion,
-                List.of());
+                List.of(),
+                0);
         host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
         return attempt;
     }

@@ -56,7 +56,8 @@ final class ConstructorAnalysis {
         for (Instruction instruction : code) {
             int opcode = instruction.opcode();
             boolean isAssignment = opcode == Opcodes.IINC || (opcode >= Opcodes.ISTORE && opcode <= Opcodes.ASTORE);
-            boolean isFieldStore = opcode == Opcodes.PUTFIELD && instruction.name().equals(fieldName);
+            boolean isFieldStore =
+                    opcode == Opcodes.PUTFIELD && instruction.name().equals(fieldName);
             if ((isAssignment && instruction.operand() == slot) || (isFieldStore && !isParameterLoaded)) {
                 return false;
             }

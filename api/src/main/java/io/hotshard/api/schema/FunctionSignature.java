@@ -40,7 +40,9 @@ public record FunctionSignature(
                 first.readOnly(),
                 PartitionKind.define(first.homeKind()),
                 Objects.requireNonNullElse(findEffectiveHome(callable), HomeRule.COMPUTED),
-                function != null && !first.readOnly() && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),
+                function != null
+                        && !first.readOnly()
+                        && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),
                 callable.stream()
                         .map(declaration -> new Version(
                                 ValueSchema.parseFields(declaration.arguments()),

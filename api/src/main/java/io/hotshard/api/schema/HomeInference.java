@@ -78,7 +78,8 @@ public final class HomeInference {
             writeReplace.setAccessible(true);
             return (SerializedLambda) writeReplace.invoke(selector);
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot inspect " + selector.getClass().getName(), e);
+            throw new IllegalStateException(
+                    "cannot inspect " + selector.getClass().getName(), e);
         }
     }
 
@@ -149,7 +150,8 @@ public final class HomeInference {
         }
         for (Component component : ConstructorAnalysis.listPreservedComponents(parent.type())) {
             if (component.getName().equals(name) && !component.type().optional()) {
-                List<String> path = Stream.concat(parent.path().stream(), Stream.of(name)).toList();
+                List<String> path =
+                        Stream.concat(parent.path().stream(), Stream.of(name)).toList();
                 return stack.add(new ComponentValue(path, component.type().javaType()));
             }
         }

@@ -28,8 +28,10 @@ public final class RefusedRecords {
         List<Component> components = RecordSchema.getSchema(recordType).components();
         String path = null;
         for (int index = 0; path == null && index < components.size() && input.hasRemaining(); index++) {
-            ValueSchema schema = ValueSchema.describeRecord(recordType).children().get(index);
-            Class<?> innermostType = components.get(index).type().getInnermostType().javaType();
+            ValueSchema schema =
+                    ValueSchema.describeRecord(recordType).children().get(index);
+            Class<?> innermostType =
+                    components.get(index).type().getInnermostType().javaType();
             path = searchValue(schema, innermostType, input, prefix + schema.name());
         }
         return path;

@@ -1,10 +1,9 @@
 package io.hotshard.api.schema;
 
-import io.hotshard.api.RevisedApplication;
-import org.jspecify.annotations.Nullable;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Key;
 import io.hotshard.api.PartitionId;
+import io.hotshard.api.RevisedApplication;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.RecordSchema;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything about an application on which stored bytes and clients depend. Java class names are not part of it. */
 public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
@@ -68,14 +68,16 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                         .toList(),
                 functions.stream()
                         .map(function -> describeFunction(
-                                function, previousRevision != null && previousRevision.findFunction(function.getId()) != null))
+                                function,
+                                previousRevision != null && previousRevision.findFunction(function.getId()) != null))
                         .sorted(Comparator.comparing(FunctionSchema::name))
                         .toList());
     }
 
     /** Returns this schema as a release without home rules stored it. */
     public Schema removeHomes() {
-        return new Schema(tables, functions.stream().map(FunctionSchema::removeHome).toList());
+        return new Schema(
+                tables, functions.stream().map(FunctionSchema::removeHome).toList());
     }
 
     public static TableSchema describeTable(Table<?> table) {
@@ -107,7 +109,8 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                 describeFields(function.getArgumentType()),
                 describeFields(function.getValueType()),
                 function.getRejections().stream().map(Enum::name).toList(),
- function.isInternal() ? null : HomeInference.inferHome(function).toString(), isRevised);
+                function.isInternal() ? null : HomeInference.inferHome(function).toString(),
+                isRevised);
     }
 
     static List<Field> describeFields(Class<?> recordType) {
@@ -135,7 +138,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                 + (type.elementType() == null ? "" : Field.ELEMENT_SEPARATOR + formatType(type.elementType()));
     }
 
-static String formatKind(ValueType.Kind kind) {
-return kind.name().toLowerCase(Locale.ROOT);
-}
+    static String formatKind(ValueType.Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT);
+    }
 }

@@ -23,7 +23,8 @@ public final class SchemaComparison {
     }
 
     /** Returns why candidate cannot replace active. history holds every schema that has run, active included. */
-    public static List<String> findProblems(List<Schema> history, Schema active, Schema candidate, boolean allowRemovals) {
+    public static List<String> findProblems(
+            List<Schema> history, Schema active, Schema candidate, boolean allowRemovals) {
         boolean rollback = history.contains(candidate) || history.contains(candidate.removeHomes());
         List<String> problems = new ArrayList<>();
         for (Schema oldSchema : history) {
@@ -33,7 +34,9 @@ public final class SchemaComparison {
                 problems.addAll(comparison.newRequiredArguments);
             }
         }
-        candidate.functions().forEach(function -> findHomeChange(history, function).ifPresent(problems::add));
+        candidate
+                .functions()
+                .forEach(function -> findHomeChange(history, function).ifPresent(problems::add));
         if (problems.isEmpty() && !rollback && !allowRemovals) {
             new SchemaComparison(active, candidate)
                     .removals.forEach(subject -> problems.add(subject + " is removed; confirm with --allow-removals"));
@@ -56,11 +59,12 @@ public final class SchemaComparison {
             return Optional.empty();
         }
         boolean involvesComputedHome = home.equals(HomeRule.COMPUTED) || newHome.equals(HomeRule.COMPUTED.toString());
-        return Optional.of("the home partition of function " + function.name() + " changes from " + home + " to " + newHome
-                + "; keep it, or give the function a new name"
-                + (involvesComputedHome
-                        ? " (a home is computed unless homeIn only returns a constant, or a required argument that no constructor assigns)"
-                        : ""));
+        return Optional.of(
+                "the home partition of function " + function.name() + " changes from " + home + " to " + newHome
+                        + "; keep it, or give the function a new name"
+                        + (involvesComputedHome
+                                ? " (a home is computed unless homeIn only returns a constant, or a required argument that no constructor assigns)"
+                                : ""));
     }
 
     private void compareTable(TableSchema oldTable, Schema newSchema) {
@@ -101,7 +105,9 @@ public final class SchemaComparison {
         requireEqual("readOnly of " + subject, oldFunction.readOnly(), newFunction.readOnly());
         // The previous revision still declares the arguments that a revised function has lost.
         List<Field> oldArguments = newFunction.revised()
-                ? oldFunction.arguments().stream().limit(newFunction.arguments().size()).toList()
+                ? oldFunction.arguments().stream()
+                        .limit(newFunction.arguments().size())
+                        .toList()
                 : oldFunction.arguments();
         compareFields(subject + " argument ", oldArguments, newFunction.arguments(), false);
         compareFields(subject + " result field ", oldFunction.value(), newFunction.value(), false);

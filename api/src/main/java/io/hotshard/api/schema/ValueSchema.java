@@ -13,7 +13,12 @@ import java.util.Locale;
  * @param children the components of a RECORD, or the one element type of a LIST
  */
 public record ValueSchema(
-        String name, Kind kind, boolean optional, boolean opaqueId, List<ValueSchema> children, List<String> constants) {
+        String name,
+        Kind kind,
+        boolean optional,
+        boolean opaqueId,
+        List<ValueSchema> children,
+        List<String> constants) {
     private static final ClassValue<ValueSchema> RECORD_SCHEMAS = new ClassValue<>() {
         @Override
         protected ValueSchema computeValue(Class<?> recordType) {

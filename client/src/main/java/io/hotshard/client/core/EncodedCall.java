@@ -5,6 +5,7 @@ import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Fingerprinter;
 import io.hotshard.protocol.json.RecordAccess;
@@ -24,9 +25,18 @@ public final class EncodedCall {
     final byte[] arguments;
     private final long maxCatalogVersion;
     private final List<Long> jarIds;
+    private final int flags;
 
     private EncodedCall(int functionId, Priority priority, boolean readOnly, long partitionHash, byte[] arguments) {
-        this(functionId, priority, readOnly, partitionHash, arguments, CallFrame.ANY_VERSION, List.of());
+        this(
+                functionId,
+                priority,
+                readOnly,
+                partitionHash,
+                arguments,
+                CallFrame.ANY_VERSION,
+                List.of(),
+                CallFlags.NONE);
     }
 
     private EncodedCall(
@@ -36,7 +46,9 @@ public final class EncodedCall {
             long partitionHash,
             byte[] arguments,
             long maxCatalogVersion,
-            List<Long> jarIds) {
+            List<Long> jarIds,
+            int flags) {
+        this.flags = flags;
         this.jarIds = jarIds;
         this.maxCatalogVersion = maxCatalogVersion;
         this.functionId = functionId;
@@ -73,7 +85,21 @@ public final class EncodedCall {
      * that a non-empty permittedJarIds lacks.
      */
     public EncodedCall withMaxCatalogVersion(long version, List<Long> permittedJarIds) {
-        return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, version, permittedJarIds);
+        return new EncodedCall(
+                functionId, priority, readOnly, partitionHash, arguments, version, permittedJarIds, flags);
+    }
+
+    /** Returns this call with further {@link CallFlags}. */
+    public EncodedCall withFlags(int addedFlags) {
+        return new EncodedCall(
+                functionId,
+                priority,
+                readOnly,
+                partitionHash,
+                arguments,
+                maxCatalogVersion,
+                jarIds,
+                flags | addedFlags);
     }
 
     /** Appends this call to a {@link CallFrame}. */
@@ -81,7 +107,16 @@ public final class EncodedCall {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
         CallFrame.writeCall(
-                writer, callId, functionId, partitionHash, highBits, lowBits, arguments, maxCatalogVersion, jarIds);
+                writer,
+                callId,
+                functionId,
+                partitionHash,
+                highBits,
+                lowBits,
+                arguments,
+                maxCatalogVersion,
+                jarIds,
+                flags);
     }
 
     /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks for this one's stored result. */

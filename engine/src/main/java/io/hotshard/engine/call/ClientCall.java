@@ -11,6 +11,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.statistics.CallTrace;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
 import java.util.Arrays;
@@ -30,6 +31,9 @@ public final class ClientCall extends FunctionCall {
 
     public ClientConnection connection;
     public int callId;
+    /** The {@link CallFlags}. */
+    public int flags;
+
     public long arrivalNs;
     public long startNs;
     public long requestIdHigh;
@@ -69,6 +73,7 @@ public final class ClientCall extends FunctionCall {
         this.connection = connection;
         this.callId = frame.getCallId();
         this.functionId = frame.getFunctionId();
+        this.flags = frame.getCallFlags();
         this.maxCatalogVersion = frame.getMaxCatalogVersion();
         this.argumentArray = frame.getArray();
         this.argumentOffset = frame.getArgumentOffset();
@@ -119,7 +124,8 @@ public final class ClientCall extends FunctionCall {
                 requestIdLow,
                 copyArguments(),
                 maxCatalogVersion,
-                List.of());
+                List.of(),
+                flags);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
         return frame;

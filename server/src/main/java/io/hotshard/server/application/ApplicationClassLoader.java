@@ -134,7 +134,8 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 boolean countsEntries = (access & Opcodes.ACC_SYNTHETIC) != 0
                         || callbacks.isCallback(name, descriptor)
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
-                MethodVisitor output = new SelectorRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
+                MethodVisitor output =
+                        new SelectorRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
                 return new GuardInserter(countsEntries, new ServiceLoaderRewriter(reader.getClassName(), output));
             }
         };

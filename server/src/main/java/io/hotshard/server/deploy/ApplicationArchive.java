@@ -1,8 +1,8 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.api.Table;
+import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.Backup;

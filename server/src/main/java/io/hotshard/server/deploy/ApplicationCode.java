@@ -1,10 +1,9 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RevisedApplication;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
@@ -49,7 +48,10 @@ public final class ApplicationCode {
 
     /** Stores this code as a version. One trailing line break in the schema for each revision tells revisions apart. */
     Version writeVersion(int revision, Blob.PartWriter writer) throws IOException {
-        String schemaJson = Deployment.MAPPER.writeValueAsString(describeSchema().removeHomes()).replace(",\"home\":null,\"revised\":false", "") + "\n".repeat(revision);
+        String schemaJson = Deployment.MAPPER
+                        .writeValueAsString(describeSchema().removeHomes())
+                        .replace(",\"home\":null,\"revised\":false", "")
+                + "\n".repeat(revision);
         return new Version(
                 jar == null ? null : Blob.writeContent(jar, writer),
                 Blob.writeContent(schemaJson.getBytes(StandardCharsets.UTF_8), writer));

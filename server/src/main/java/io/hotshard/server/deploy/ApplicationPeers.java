@@ -1,6 +1,5 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;

@@ -1,7 +1,7 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;

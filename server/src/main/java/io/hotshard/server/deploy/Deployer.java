@@ -1,8 +1,7 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;

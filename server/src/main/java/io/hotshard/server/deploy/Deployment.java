@@ -1,11 +1,10 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.admin.AdminClient;

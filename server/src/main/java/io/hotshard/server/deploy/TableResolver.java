@@ -1,13 +1,12 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.api.Table;
+import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.Schema.TableSchema;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
-import io.hotshard.api.schema.Schema.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,11 +1,10 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.deploy.VersionHistory.Version;
@@ -381,7 +380,10 @@ final class VersionRegistry implements AutoCloseable {
         }
         List<Version> versions = new ArrayList<>(listStoredDeployedVersions());
         boolean hasRunPreviousRevision = !isFirstStart && configured.countRevisions() > 0;
-        if (hasRunPreviousRevision || deployment.readSchemas(this::readPart).contains(configured.describeSchema().removeHomes())) {
+        if (hasRunPreviousRevision
+                || deployment
+                        .readSchemas(this::readPart)
+                        .contains(configured.describeSchema().removeHomes())) {
             versions.add(configured.writeVersion(0, files::writePart));
         }
         return recordUse(VersionHistory.EMPTY, versions);

@@ -1,7 +1,5 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -13,6 +11,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;

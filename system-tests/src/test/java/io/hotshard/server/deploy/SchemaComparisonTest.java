@@ -1,11 +1,11 @@
 package io.hotshard.server.deploy;
 
-import io.hotshard.api.schema.SchemaComparison;
-import io.hotshard.api.schema.Schema;
 import static io.hotshard.server.application.CounterJar.BASE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.server.application.CounterJar;
 import java.io.IOException;
 import java.io.InputStream;

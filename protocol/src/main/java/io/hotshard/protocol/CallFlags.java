@@ -1,0 +1,16 @@
+package io.hotshard.protocol;
+
+/** The bits that modify one call of a {@link CallFrame}. */
+public final class CallFlags {
+    public static final int NONE = 0;
+    /** If the request has no result, a cancellation is stored in place of an execution. */
+    public static final int CANCEL = 1;
+    /** If the request has no result, the reply is UNKNOWN_FUNCTION, and nothing is stored. CANCEL takes precedence. */
+    public static final int LOOKUP = 1 << 1;
+    /** No constructor has checked the arguments. If the shard's refuses them, the request ID stays unused. */
+    public static final int TRANSCODED = 1 << 2;
+    /** The call's partition is the one that the request's home record names. */
+    public static final int FOLLOWS_HOME_RECORD = 1 << 3;
+
+    private CallFlags() {}
+}
