@@ -35,7 +35,7 @@ final class VersionedCallTest {
     @Test
     void ignoresSuffixWhoseJarCountExceedsTheCall() {
         byte[] frame = encodeCall(List.of(1L));
-        int suffixBytes = 1 + Integer.BYTES + Long.BYTES;
+        int suffixBytes = 2 + Integer.BYTES + Long.BYTES;
         frame[frame.length - suffixBytes] = 2;
 
         CallFrame call = readCall(frame);
