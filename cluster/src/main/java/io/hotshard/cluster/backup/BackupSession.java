@@ -6,7 +6,7 @@ import io.hotshard.cluster.backup.BackupMessage.ReadScan;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.BackupMessage.ScanChunk;
 import io.hotshard.engine.batch.BatchFormat;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;

@@ -1,7 +1,9 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.engine.key.KeyView;
+
 /** One effect of a batch, except for the array that holds its value. Reusable. */
-public class Effect {
+public class Effect extends KeyView {
     public static final int NONE = 0;
     public static final int PUT = 1;
     public static final int DELETE = 2;
@@ -11,24 +13,14 @@ public class Effect {
     /** One of the constants above, which are part of the {@link BatchFormat}. */
     public int type;
 
-    public long partitionHash;
-    public int tableId;
-    public long firstKey;
-    public long secondKey;
     /** The value's range in its array. */
     public int offset;
 
     public int length;
 
-    public final RowKey getKey() {
-        return new RowKey(partitionHash, tableId, firstKey, secondKey);
-    }
-
+    @Override
     public final Effect setKey(long newPartitionHash, int newTableId, long newFirstKey, long newSecondKey) {
-        partitionHash = newPartitionHash;
-        tableId = newTableId;
-        firstKey = newFirstKey;
-        secondKey = newSecondKey;
+        super.setKey(newPartitionHash, newTableId, newFirstKey, newSecondKey);
         return this;
     }
 

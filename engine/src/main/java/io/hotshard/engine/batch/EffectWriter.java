@@ -2,6 +2,7 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;

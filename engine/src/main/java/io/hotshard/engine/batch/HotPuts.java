@@ -1,5 +1,6 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.engine.key.RowKey;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.hotshard.engine.call;
 
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ExportFrame;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
@@ -9,6 +8,7 @@ import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;

@@ -1,7 +1,7 @@
 package io.hotshard.engine.export;
 
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.storage.rows.RowStore;

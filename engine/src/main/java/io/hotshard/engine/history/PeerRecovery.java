@@ -2,7 +2,7 @@ package io.hotshard.engine.history;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import java.util.List;
 import java.util.Map;
 

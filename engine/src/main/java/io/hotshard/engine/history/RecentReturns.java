@@ -1,6 +1,6 @@
 package io.hotshard.engine.history;
 
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;

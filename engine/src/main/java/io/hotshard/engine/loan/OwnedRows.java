@@ -1,6 +1,6 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;

@@ -2,7 +2,7 @@ package io.hotshard.engine.move;
 
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.move.MoveTable.Garbage;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;

@@ -1,7 +1,7 @@
 package io.hotshard.engine.move;
 
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.hotshard.engine.transaction;
 
 import io.hotshard.api.Limits;
 import io.hotshard.api.Table;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.protocol.Frames;

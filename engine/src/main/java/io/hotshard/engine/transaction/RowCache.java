@@ -5,7 +5,7 @@ import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.hotshard.engine.transaction;
 
 import io.hotshard.api.FunctionMonitor;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;

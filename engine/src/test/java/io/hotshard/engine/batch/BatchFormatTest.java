@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.key.RowKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;

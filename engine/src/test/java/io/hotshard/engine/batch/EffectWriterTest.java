@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.management.ThreadMXBean;
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
 import java.lang.management.ManagementFactory;

@@ -64,7 +64,15 @@ final class IntervalLoanModel {
         int writtenKeys;
 
         long encode() {
-            return packFields(phase.ordinal() + 1, leaderBounds, committedBounds, copiedBounds, grantedKeys, rows, writtenKeys) << 1
+            return packFields(
+                                    phase.ordinal() + 1,
+                                    leaderBounds,
+                                    committedBounds,
+                                    copiedBounds,
+                                    grantedKeys,
+                                    rows,
+                                    writtenKeys)
+                            << 1
                     | (isInterval ? 1 : 0);
         }
 
@@ -92,9 +100,16 @@ final class IntervalLoanModel {
         boolean isFenced;
 
         long encode() {
-            long code = packFields(leaderRows, committedRows, expectedRows, expectedCommittedRows, claimedKeys, uncommittedKeys,
+            long code = packFields(
+                    leaderRows,
+                    committedRows,
+                    expectedRows,
+                    expectedCommittedRows,
+                    claimedKeys,
+                    uncommittedKeys,
                     (isTableUncommitted ? 2 : 0) + (isFenced ? 1 : 0));
-            long loanCodes = loans.stream().mapToLong(ModelLoan::encode).sorted().reduce(0, (codes, loan) -> codes << 15 | loan);
+            long loanCodes =
+                    loans.stream().mapToLong(ModelLoan::encode).sorted().reduce(0, (codes, loan) -> codes << 15 | loan);
             return loanCodes << 14 | code;
         }
 
@@ -290,7 +305,9 @@ final class IntervalLoanModel {
     }
 
     private int applyWrites(ModelLoan loan, int rows) {
-        int keys = defect == Defect.RETURN_WITHOUT_KEYS ? Integer.lowestOneBit(loan.grantedKeys) & loan.writtenKeys : loan.writtenKeys;
+        int keys = defect == Defect.RETURN_WITHOUT_KEYS
+                ? Integer.lowestOneBit(loan.grantedKeys) & loan.writtenKeys
+                : loan.writtenKeys;
         return (rows & ~keys) | (loan.rows & keys);
     }
 
@@ -302,7 +319,9 @@ final class IntervalLoanModel {
         state.loans.removeIf(loan -> loan.leaderBounds == 0 && !(state.isFenced && loan.copiedBounds != 0));
         for (ModelLoan loan : state.loans) {
             if (loan.leaderBounds != 0) {
-                loan.committedBounds = defect == Defect.RECORD_WITHOUT_BOUNDS ? Integer.lowestOneBit(loan.leaderBounds) : loan.leaderBounds;
+                loan.committedBounds = defect == Defect.RECORD_WITHOUT_BOUNDS
+                        ? Integer.lowestOneBit(loan.leaderBounds)
+                        : loan.leaderBounds;
                 loan.copiedBounds = 0;
                 loan.phase = loan.phase == Phase.LOGGED ? Phase.GRANTED : loan.phase;
             }
@@ -322,7 +341,8 @@ final class IntervalLoanModel {
     }
 
     private void restoreLoan(State state, ModelLoan loan) {
-        int conflictingKeys = state.getLentKeys() | (defect == Defect.RESTORE_NO_COVERED_KEY ? state.getCoveredKeys() : 0);
+        int conflictingKeys =
+                state.getLentKeys() | (defect == Defect.RESTORE_NO_COVERED_KEY ? state.getCoveredKeys() : 0);
         if (loan.isInterval || (loan.copiedBounds & conflictingKeys) == 0) {
             loan.leaderBounds = loan.copiedBounds;
         } else {

@@ -13,12 +13,15 @@ final class IntervalLoanModelTest {
 
     @Test
     void isSerializableWithAllRules() {
-        assertNull(new IntervalLoanModel(Defect.NONE, MAX_LOAN_COUNT).searchStates().violation());
+        assertNull(new IntervalLoanModel(Defect.NONE, MAX_LOAN_COUNT)
+                .searchStates()
+                .violation());
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void findsViolationWithoutRule(Defect defect) {
-        assertNotNull(new IntervalLoanModel(defect, MAX_LOAN_COUNT).searchStates().violation());
+        assertNotNull(
+                new IntervalLoanModel(defect, MAX_LOAN_COUNT).searchStates().violation());
     }
 }

@@ -31,6 +31,7 @@ public final class OffHeapRowStore implements RowStore {
     private final TrieEditor editor = new TrieEditor(allocator, densities, cursor);
     private final RowPrefetcher prefetcher = new RowPrefetcher(partitions, pages);
     private final RowCompactor compactor = new RowCompactor(allocator, partitions, pages);
+    private final KeyScan keyScan = new KeyScan();
     private long rowCount;
     private long retainedBytes;
     /** The length of the value that the running put replaces, or ABSENT. */
@@ -136,6 +137,15 @@ public final class OffHeapRowStore implements RowStore {
         long entry = partitions.findEntry(partitionHash);
         if (entry != NULL) {
             new RowScan(tableId, firstKey, secondKey, tableId, visitor).scanPartition(entry, true);
+        }
+    }
+
+    @Override
+    public void scanKeys(long partitionHash, int tableId, long firstKey, long secondKey, KeyVisitor visitor) {
+        checkAccess(tableId);
+        long entry = partitions.findEntry(partitionHash);
+        if (entry != NULL) {
+            keyScan.scanKeys(entry, tableId, firstKey, secondKey, visitor);
         }
     }
 

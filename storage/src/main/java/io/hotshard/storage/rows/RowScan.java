@@ -8,7 +8,7 @@ import io.hotshard.storage.NativeMemory;
 import io.hotshard.storage.rows.RowStore.RowVisitor;
 
 /** One scan in key order. It shares no state with other operations, so its visitor can read the store. */
-sealed class RowScan permits RunScan {
+sealed class RowScan permits KeyScan, RunScan {
     private static final int INITIAL_BUFFER_BYTES = 64;
 
     /** About as many cache misses as a core has in flight. */
@@ -16,7 +16,7 @@ sealed class RowScan permits RunScan {
 
     private final RowVisitor visitor;
     private final int lastTableId;
-    private final TrieKey startKey = new TrieKey();
+    final TrieKey startKey = new TrieKey();
     private final TrieKey rowKey = new TrieKey();
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     private long partitionHash;
@@ -168,7 +168,7 @@ sealed class RowScan permits RunScan {
                 : key.firstKey > 0 || (key.firstKey == 0 && key.secondKey > 0);
     }
 
-    private boolean visitRow(int tableId, long firstKey, long secondKey, long cell) {
+    boolean visitRow(int tableId, long firstKey, long secondKey, long cell) {
         if (tableId > lastTableId) {
             return false;
         }

@@ -23,6 +23,13 @@ public interface RowStore extends AutoCloseable {
         boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length);
     }
 
+    /** Receives keys in order. It must not use the store. */
+    @FunctionalInterface
+    interface KeyVisitor {
+        /** Returns whether to continue. */
+        boolean visitKey(long firstKey, long secondKey);
+    }
+
     /** Also accepts consecutive rows of a partition as one run, which saves decoding them. */
     interface RunVisitor extends RowVisitor {
         /** The key is the first row's, and run is for {@link RowLoader#appendRun}. Returns whether to continue. */
@@ -65,6 +72,9 @@ public interface RowStore extends AutoCloseable {
 
     /** Visits the rows of one table in one partition, from the given key inclusive. */
     void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);
+
+    /** Like {@link #scanPartition}, but reads no value and allocates nothing. */
+    void scanKeys(long partitionHash, int tableId, long firstKey, long secondKey, KeyVisitor visitor);
 
     /** Visits the rows of all partitions and tables, from the given key inclusive. */
     void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);

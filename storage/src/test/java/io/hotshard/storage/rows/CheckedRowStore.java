@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Applies each operation to an OffHeapRowStore and to a TreeMap, and asserts that the results are equal. */
 final class CheckedRowStore implements AutoCloseable {
@@ -129,6 +130,21 @@ final class CheckedRowStore implements AutoCloseable {
                 rowLimit,
                 visitor ->
                         store.scanPartition(from.partitionHash, from.tableId, from.firstKey, from.secondKey, visitor));
+        List<RowKey> keys = new ArrayList<>();
+        store.scanKeys(from.partitionHash, from.tableId, from.firstKey, from.secondKey, (firstKey, secondKey) -> {
+            keys.add(new RowKey(from.partitionHash, from.tableId, firstKey, secondKey));
+            return keys.size() < rowLimit;
+        });
+        assertEquals(
+                Stream.iterate(
+                                model.ceilingKey(from),
+                                key -> key != null
+                                        && key.partitionHash == from.partitionHash
+                                        && key.tableId == from.tableId,
+                                model::higherKey)
+                        .limit(rowLimit)
+                        .toList(),
+                keys);
     }
 
     void checkScanAll(RowKey from, int rowLimit) {

@@ -1,9 +1,9 @@
-package io.hotshard.engine.batch;
+package io.hotshard.engine.key;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 
-/** The full key of a row. Its order is the storage order, and the global order in which rows are acquired. */
+/** The immutable form of a {@link KeyView}, for collections and cursors. Its order is the storage order. */
 public record RowKey(long partitionHash, int tableId, long firstKey, long secondKey) implements Comparable<RowKey> {
     public static int hashKey(long partitionHash, int tableId, long firstKey, long secondKey) {
         long mixed = ((partitionHash + tableId) * 31 + firstKey) * 0x9E3779B97F4A7C15L + secondKey;
