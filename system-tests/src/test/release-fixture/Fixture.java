@@ -1,5 +1,4 @@
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -14,9 +13,9 @@ import java.util.spi.ToolProvider;
 
 /**
  * Fills a cluster, kills it while loans are open, and archives its directory. The release then continues from those
- * files and takes a backup, and its answers become the archive's expected.json. ReleasedCluster describes that file.
+ * files and takes a backup, and its answers become the archive's expected.json.
  */
-abstract class Fixture {
+abstract class Fixture extends CallRecorder {
     static final int FAN_COUNT = 40;
 
     /** Scheduled calls with this delay are pending when the nodes are killed. */
@@ -26,15 +25,13 @@ abstract class Fixture {
     private static final Duration FAULT_DURATION = Duration.ofSeconds(30);
     private static final Duration DISK_DELAY = Duration.ofMillis(60);
 
-    final ReleaseCluster cluster;
-    final ObjectNode expected = ReleaseCluster.MAPPER.createObjectNode();
     final Inventory inventory = new Inventory();
 
     /** The sum of all balances, once the loans have settled and the scheduled calls have run. */
     long totalCents;
 
     Fixture(ReleaseCluster cluster) {
-        this.cluster = cluster;
+        super(cluster);
     }
 
     /** Adds the application's own data, and ends by scheduling calls. */
@@ -72,17 +69,6 @@ abstract class Fixture {
         runTool("jar", "--update", "--no-manifest", "--file", draft, "-C", copy, "expected.json");
         Files.write(archive, Files.readAllBytes(draft));
         System.out.println(archive + " holds, on node 0, " + inventory.getCounts());
-    }
-
-    /** Adds a call to a list of expected.json, and returns its response. */
-    final ObjectNode recordCall(String listName, String function, String argumentsFormat, Object... values)
-            throws IOException {
-        ObjectNode call = cluster.callFunction(function, argumentsFormat, values);
-        if (!listName.equals("retries")) {
-            call.remove("requestId");
-        }
-        expected.withArrayProperty(listName).add(call);
-        return call.withObjectProperty("response");
     }
 
     final void depositFunds(long fanId, long amountCents) throws IOException {

@@ -30,8 +30,10 @@ final class ReleaseCluster implements AutoCloseable {
             "resultMemoryBytes=1048576",
             "resultRetentionMs=" + (1L << 40));
 
+    static final String RELEASE = System.getProperty("release");
+
     /** The first release has no backups, and keeps scheduled calls that failed in a table of their own. */
-    static final boolean IS_FIRST_RELEASE = System.getProperty("release").equals("b3c411d");
+    static final boolean IS_FIRST_RELEASE = RELEASE.equals("b3c411d");
 
     final Path directory;
     final ClusterFile file;
@@ -56,12 +58,31 @@ final class ReleaseCluster implements AutoCloseable {
     }
 
     void startNodes() throws IOException {
+        startProcesses();
+        admin.waitUntilHealthy(TIMEOUT);
+    }
+
+    /** Starts nodes whose shard 1 lacks history, and repeats recover until the other shards have reported that. */
+    void startAndRecover() throws Exception {
+        startProcesses();
+        ProcessBuilder recover = new ProcessBuilder(
+                        launcher, "recover", "--cluster=" + directory.resolve("cluster.json"), "--shard=1", "--accept-data-loss")
+                .inheritIO();
+        long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+        while (recover.start().waitFor() != 0) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IOException(recover.command() + " failed");
+            }
+        }
+        admin.waitUntilHealthy(TIMEOUT);
+    }
+
+    private void startProcesses() throws IOException {
         for (ClusterFile.Node node : file.nodes()) {
             processes.add(new ProcessBuilder(launcher, "server", "--config=" + directory.resolve("node-" + node.id()))
                     .inheritIO()
                     .start());
         }
-        admin.waitUntilHealthy(TIMEOUT);
     }
 
     void writeBackup(Path backupDirectory) throws Exception {
@@ -123,7 +144,7 @@ final class ReleaseCluster implements AutoCloseable {
         killNodes();
     }
 
-    private static void runCommand(List<String> command) throws Exception {
+    static void runCommand(List<String> command) throws Exception {
         if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
             throw new IOException(command + " failed");
         }

@@ -33,6 +33,12 @@ final class TicketingFixture extends Fixture {
             recordCall("retries", "transferFunds", transfer, fanId, (fanId + 7) % FAN_COUNT, "RECIPIENT");
             recordCall("retries", "transferFunds", transfer, fanId, (fanId + 11) % FAN_COUNT, "SENDER");
         }
+        for (int fanId = 0; fanId < FAN_COUNT; fanId += 4) {
+            for (String home : List.of("null", "'SENDER'", "'RECIPIENT'")) {
+                String transfer = "{'fromFanId': %d, 'toFanId': %d, 'amountCents': 9, 'home': " + home + "}";
+                recordJavaCall(null, "transferFunds", transfer, fanId, fanId + 1);
+            }
+        }
         isolatePartition("event:42");
         purchaseSeats(42, 9 * FAN_COUNT);
         for (int index = 0; index < orders.size(); index += 14) {

@@ -13,17 +13,14 @@ import java.time.Duration;
  * Leaves clusters whose time and expiry floor are decades ahead, so that the release refuses every new request. A shard
  * of the release starts at the configuration's creationTimeMs, so editing that has the effect of a wrong clock.
  */
-final class WrongTimeFixture {
+final class WrongTimeFixture extends CallRecorder {
     /** Exceeds the retention by 25 years. */
     private static final long CLOCK_ERROR_MS = Duration.ofDays(60 * 365).toMillis();
 
     private static final int FAN_COUNT = 12;
 
-    private final ReleaseCluster cluster;
-    private final ObjectNode expected = ReleaseCluster.MAPPER.createObjectNode();
-
     WrongTimeFixture(ReleaseCluster cluster) {
-        this.cluster = cluster;
+        super(cluster);
         expected.putArray("retries");
         expected.putArray("reads");
     }
@@ -33,7 +30,7 @@ final class WrongTimeFixture {
         shiftCreationTime(CLOCK_ERROR_MS);
         cluster.startNodes();
         requireRefusals();
-        writeArchive(archive);
+        archiveIdleCluster(archive, null);
     }
 
     /** Every shard has received a range from a shard whose time was ahead, and has then deleted its results. */
@@ -62,7 +59,7 @@ final class WrongTimeFixture {
         shiftCreationTime(-CLOCK_ERROR_MS);
         cluster.startNodes();
         requireRefusals();
-        writeArchive(archive);
+        archiveIdleCluster(archive, null);
     }
 
     private ObjectNode depositOneCent(int fanId) throws IOException {
@@ -94,13 +91,5 @@ final class WrongTimeFixture {
                 }
             }
         }
-    }
-
-    private void writeArchive(Path archive) throws Exception {
-        cluster.writeBackup(cluster.directory.resolve("backup"));
-        cluster.killNodes();
-        ReleaseCluster.MAPPER.writeValue(cluster.directory.resolve("expected.json").toFile(), expected);
-        Files.deleteIfExists(archive);
-        Fixture.runTool("jar", "--create", "--no-manifest", "--file", archive, "-C", cluster.directory, ".");
     }
 }

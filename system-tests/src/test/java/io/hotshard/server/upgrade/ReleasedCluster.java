@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -18,13 +19,16 @@ import java.util.zip.ZipInputStream;
  * What a release answers for an archived cluster that it wrote. scripts/write-release-fixtures creates the
  * archives.
  *
- * @param retries every call that was answered before the nodes were killed
+ * @param retries every HTTP call that was answered before the nodes were killed
+ * @param javaRetries the same for Java clients
  * @param scheduledReads reads whose responses hold once the pending scheduled calls have run
  * @param writes new calls, in order; their responses omit the fields that may differ between releases
+ * @param isolatedPartition null if there is none
  * @param shardIds by partition
  */
 record ReleasedCluster(
         List<Call> retries,
+        List<JavaCall> javaRetries,
         List<Call> scheduledReads,
         List<Call> reads,
         List<Call> writes,
@@ -37,6 +41,13 @@ record ReleasedCluster(
 
     /** One HTTP call. requestId is null unless the call has been made before. */
     record Call(String function, String requestId, JsonNode arguments, JsonNode response) {}
+
+    ReleasedCluster {
+        javaRetries = Objects.requireNonNullElse(javaRetries, List.of());
+        scheduledReads = Objects.requireNonNullElse(scheduledReads, List.of());
+        readsAfterWrites = Objects.requireNonNullElse(readsAfterWrites, List.of());
+        shardIds = Objects.requireNonNullElse(shardIds, Map.of());
+    }
 
     /**
      * Unpacks the nodes' configuration and data, and any backup, into directory. Only the ports are changed, to free

@@ -1,5 +1,6 @@
 package io.hotshard.server.upgrade;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.api.RequestId;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.NodeHttpClient;
@@ -24,15 +26,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts this build on clusters that the releases wrote. Each has checkpoints, log tails, spilled results, lent
- * rows, an outbox row, pending scheduled calls and an isolated partition. One serves the bundled application; the other
- * has a deployed jar and a failed scheduled call.
+ * Starts this build on clusters that the releases wrote, and restores their backups.
+ *
+ * <ul>
+ *   <li>ticketing and deployed have checkpoints, log tails, spilled results, lent rows, an outbox row, pending scheduled
+ *       calls and an isolated partition. deployed also has a failed scheduled call.
+ *   <li>versions has results of three deployed jars, which differ in homes, constructors and functions.
+ *   <li>replaced-jar has results of two configured jars, and never had a deploy.
+ *   <li>multi-release runs the base classes of a deployed multi-release jar.
+ *   <li>recovered has a shard that lost transactions and was resumed by recover.
+ * </ul>
  */
 class ReleasedDataTest {
     private static final int CONNECTION_COUNT = 12;
@@ -42,7 +52,19 @@ class ReleasedDataTest {
     private NodeHttpClient http;
 
     @ParameterizedTest
-    @ValueSource(strings = {"b3c411d/ticketing", "b3c411d/deployed", "a1e7bf5d/ticketing", "a1e7bf5d/deployed"})
+    @ValueSource(
+            strings = {
+                "b3c411d/ticketing",
+                "b3c411d/deployed",
+                "a1e7bf5d/ticketing",
+                "a1e7bf5d/deployed",
+                "b781a51f/ticketing",
+                "b781a51f/deployed",
+                "b781a51f/versions",
+                "b781a51f/replaced-jar",
+                "b781a51f/multi-release",
+                "b781a51f/recovered"
+            })
     void continuesFromReleasedData(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
         cluster = new TestCluster(directory);
@@ -56,6 +78,7 @@ class ReleasedDataTest {
             assertPlacement(released);
             assertTransfersPayOnce(released.retries());
             assertResponses(released.retries());
+            assertJavaResults(released.javaRetries(), directory);
             assertResponses(released.reads());
             List<Call> writes = executeWrites(released.writes());
             assertResponses(released.readsAfterWrites());
@@ -64,6 +87,7 @@ class ReleasedDataTest {
             cluster.startAllNodes();
             assertPlacement(released);
             assertResponses(released.retries());
+            assertJavaResults(released.javaRetries(), directory);
             assertResponses(writes);
             assertResponses(released.readsAfterWrites());
             waitUntilEqual(List.of(), this::readOpenLoanMetrics);
@@ -94,7 +118,17 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a1e7bf5d/ticketing", "a1e7bf5d/deployed"})
+    @ValueSource(
+            strings = {
+                "a1e7bf5d/ticketing",
+                "a1e7bf5d/deployed",
+                "b781a51f/ticketing",
+                "b781a51f/deployed",
+                "b781a51f/versions",
+                "b781a51f/replaced-jar",
+                "b781a51f/multi-release",
+                "b781a51f/recovered"
+            })
     void restoresReleasedBackup(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
         Path target = directory.resolve("target");
@@ -112,6 +146,7 @@ class ReleasedDataTest {
             }
             assertTransfersPayOnce(released.retries());
             assertResponses(released.retries());
+            assertJavaResults(released.javaRetries(), directory);
             assertResponses(released.reads());
             executeWrites(released.writes());
             assertResponses(released.readsAfterWrites());
@@ -150,7 +185,7 @@ class ReleasedDataTest {
                     entry.getKey());
         }
         assertEquals(
-                List.of(released.isolatedPartition()),
+                Stream.ofNullable(released.isolatedPartition()).toList(),
                 cluster.admin.getClusterStatus().isolations().stream()
                         .map(IsolationSummary::partition)
                         .toList());
@@ -168,6 +203,17 @@ class ReleasedDataTest {
                 }
             } finally {
                 executor.shutdownNow();
+            }
+        }
+    }
+
+    private void assertJavaResults(List<JavaCall> calls, Path directory) throws Exception {
+        try (HotshardClient client = cluster.connectClient()) {
+            for (JavaCall call : calls) {
+                assertEquals(
+                        call.result(),
+                        assertDoesNotThrow(() -> call.sendRetry(client, directory), call::toString),
+                        call::toString);
             }
         }
     }
