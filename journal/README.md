@@ -27,6 +27,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Stopping a runaway function](design/function-guard.md)
 - [One loan for the rows of many calls](design/group-loans.md)
 - [Batches over HTTP](design/http-batches.md)
+- [An epoch above the clock in transaction IDs](design/id-epochs.md)
 - [Loans](design/loans.md)
 - [The log's files](design/log.md)
 - [What operators see during a sale](design/monitoring.md)

@@ -51,7 +51,7 @@ public interface TransactionContext {
     long getTimeMs();
 
     /**
-     * Returns a positive ID that no other transaction of the home partition has. It can be part of the key of a lendable
+     * Returns a positive ID of up to 63 bits that no other transaction of the home partition has. It can be part of the key of a lendable
      * row. IDs increase in commit order, except that a call keeps its ID while it waits for a row with such a key.
      */
     long getTransactionId();

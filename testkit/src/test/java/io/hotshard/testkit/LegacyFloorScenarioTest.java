@@ -110,7 +110,10 @@ final class LegacyFloorScenarioTest {
             ShardCounters wrongCounters =
                     new ShardCounters(timeMs, timeMs - RETENTION_MS, counters.lastId(), counters.idOriginMs());
             new ScriptedCommand(scenario.cluster, Interceptor.NONE)
-                    .sendRequest(nodeId, shardId, new FinishRestore(finish.backupId(), wrongCounters, null));
+                    .sendRequest(
+                            nodeId,
+                            shardId,
+                            new FinishRestore(finish.backupId(), wrongCounters, null, finish.lastScheduledCallId()));
         }
     }
 

@@ -4,26 +4,28 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT_WITH_TIME;
 import static io.hotshard.testkit.Preconditions.callSetup;
 import static io.hotshard.testkit.Preconditions.runSetup;
 import static io.hotshard.testkit.Scenario.HOUR_MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.RequestId;
+import io.hotshard.cluster.controller.Command.Isolate;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A cluster of three nodes has had wrong clocks, and loses transaction IDs that only a client has seen. */
 final class LostIdTest {
-    private static final int SHARD_ID = 0;
+
     private static final int NODE_COUNT = 3;
     private static final long YEAR_MS = 365 * 24 * HOUR_MS;
 
@@ -86,9 +88,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup does not record the later shift of the origin",
-            withExceptions = AssertionFailedError.class)
     void exceedsSourceIdsAfterRestoreOfBackupThatIsOlderThanItsLead() throws IOException {
         long dayMs = 24 * HOUR_MS;
         electLeaderWithClocksAhead(400 * dayMs);
@@ -106,7 +105,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(value = "clocks that are behind give no bound", withExceptions = AssertionFailedError.class)
     void exceedsLostIdsIfClocksAreBehindDuringRecovery() {
         issueIds(1);
         List<DiskImage> copies = copyDisks();
@@ -119,7 +117,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing records the clocks of the lost term", withExceptions = AssertionFailedError.class)
     void exceedsLostIdsIfClocksOfLostTermWereAhead() {
         List<DiskImage> copies = copyDisks();
         electLeaderWithClocksAhead(HOUR_MS);
@@ -130,9 +127,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the recovered term drops the origin's shift, which the lost term had used",
-            withExceptions = AssertionFailedError.class)
     void exceedsLostIdsIfCopyIsOlderThanEarlierClockError() {
         long offsetMs = 120_000;
         electLeaderWithClocksAhead(offsetMs);
@@ -148,9 +142,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without a recovery, a counter that is over a year ahead skips nothing by the clocks",
-            withExceptions = AssertionFailedError.class)
     void exceedsLostIdsAfterRestoreOfAllDisksIfClocksWereYearsAhead() {
         electLeaderWithClocksAhead(2 * YEAR_MS);
         List<DiskImage> copies = copyDisks();
@@ -162,9 +153,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "both recoveries skip the maximum number of IDs",
-            withExceptions = AssertionFailedError.class)
     void exceedsLostIdsAfterSecondRecoveryFromOldCopyIfClocksWereYearsAhead() {
         electLeaderWithClocksAhead(2 * YEAR_MS);
         List<DiskImage> copies = copyDisks();
@@ -178,9 +166,6 @@ final class LostIdTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a new term cannot tell a partial correction from elapsed time",
-            withExceptions = AssertionFailedError.class)
     void exceedsSourceIdsAfterRestoreIfSlowClocksWerePartlyCorrectedDuringRestart() throws IOException {
         issueIds(1);
         SimulatedBackup backup = takeBackup();
@@ -194,6 +179,97 @@ final class LostIdTest {
         restoreIntoNewCluster(backup);
 
         assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    void exceedsIdsOfEarlierRestoreOfSameBackup() throws IOException {
+        electLeaderWithClocksAhead(2 * YEAR_MS);
+        SimulatedBackup backup = takeBackup();
+        restoreIntoNewCluster(backup);
+        issueIds(LOST_CALL_COUNT);
+
+        restoreIntoNewCluster(backup, HOUR_MS);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    void exceedsIdsOfRestoredClusterAfterRestoreOfItsBackupWithSlowClocks() throws IOException {
+        issueIds(1);
+        restoreIntoNewCluster(takeBackup());
+        SimulatedBackup backup = takeBackup();
+        electLeaderWithClocksAhead(YEAR_MS);
+
+        restoreIntoNewCluster(backup, -HOUR_MS);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    /** A limit of the guarantees: the second recovery has the same files as the first, and earlier clocks. */
+    @Test
+    void repeatsEpochOfRecoveryThatNoNodeRecords() {
+        issueIds(1);
+        List<DiskImage> copies = copyDisks();
+        recoverFromFirstCopy(copies);
+        long lostId = allocateId();
+        setWallOffsetMs(-HOUR_MS);
+
+        recoverFromFirstCopy(copies);
+
+        long id = allocateId();
+        assertEquals(1, IdEpochs.getEpoch(id));
+        assertTrue(maxIssuedId < id && id < lostId, "id=" + id + ", lostId=" + lostId);
+    }
+
+    /** A limit of the guarantees: with correct clocks, the IDs are lower than the lost ones, but new. */
+    @Test
+    void repeatsNoIdAfterLossOfTwoSuccessiveRecoveries() {
+        List<DiskImage> copies = copyDisks();
+        recoverFromFirstCopy(copies);
+        issueIds(LOST_CALL_COUNT);
+        recoverFromFirstCopy(copyDisks());
+        long lostId = allocateId();
+
+        recoverFromFirstCopy(copies);
+
+        long id = allocateId();
+        assertTrue(maxIssuedId < id && id < lostId, "id=" + id + ", lostId=" + lostId);
+        recoverFromFirstCopy(copyDisks());
+        assertTrue(allocateId() > lostId);
+    }
+
+    @Test
+    void exceedsEpochOfLostRecoveryThatWitnessRecords() {
+        test.close();
+        test = new RestorableCluster(1, 2 * NODE_COUNT, 0, 1, false);
+        List<DiskImage> copies = copyDisks();
+        recoverFromFirstCopy(copies);
+        electLeaderWithClocksAhead(HOUR_MS);
+
+        recoverFromFirstCopy(copies);
+
+        assertEquals(IdEpochs.getEpoch(maxIssuedId) + 1, IdEpochs.getEpoch(allocateId()));
+    }
+
+    @Test
+    void continuesEpochOnNewShard() throws IOException {
+        issueIds(1);
+        restoreIntoNewCluster(takeBackup());
+        issueIds(1);
+
+        isolatePartition();
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    private void isolatePartition() {
+        assertEquals("", test.runCommand(new Isolate(RestorableCluster.getPartition(1))));
+        test.waitUntil(() -> findOwnerShardId() != 0);
+        test.cluster.runFor(SETTLING_MS);
+    }
+
+    private int findOwnerShardId() {
+        return test.getState().getDirectory().findShardId(CounterApplication.PARTITION.hashPartition(1));
     }
 
     private static RestorableCluster createCluster() {
@@ -229,15 +305,22 @@ final class LostIdTest {
     private void restoreDisks(List<DiskImage> copies) {
         // A position report that is still in flight would reach a restarted witness.
         test.cluster.runFor(SETTLING_MS);
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+        for (int nodeId : listReplicaNodeIds()) {
             test.restoreNode(nodeId, copies.get(nodeId));
         }
         test.cluster.runFor(SETTLING_MS);
     }
 
     private void recoverFromFirstCopy(List<DiskImage> copies) {
-        restoreDisks(List.of(copies.getFirst(), DiskImage.EMPTY, DiskImage.EMPTY));
+        int firstNodeId = listReplicaNodeIds().getFirst();
+        restoreDisks(IntStream.range(0, copies.size())
+                .mapToObj(nodeId -> nodeId == firstNodeId ? copies.get(nodeId) : DiskImage.EMPTY)
+                .toList());
         runSetup(test::recoverUntilSettled);
+    }
+
+    private List<Integer> listReplicaNodeIds() {
+        return test.cluster.getInitialState().getShard(0).getVoterNodeIds();
     }
 
     private SimulatedBackup takeBackup() throws IOException {
@@ -268,7 +351,7 @@ final class LostIdTest {
         Command command = new Command(1, List.of(new CounterId(1, 0)), "");
         RequestId requestId = RequestId.create(test.cluster.getEvents().getWallTimeMs() + wallOffsetMs, random);
         DirectCall call = new DirectCall(test.cluster, INCREMENT_WITH_TIME, command, requestId)
-                .sendTo(test.cluster.getShard(SHARD_ID).findLeader());
+                .sendTo(test.cluster.getShard(findOwnerShardId()).findLeader());
         return callSetup(call::awaitCounts).getLast();
     }
 

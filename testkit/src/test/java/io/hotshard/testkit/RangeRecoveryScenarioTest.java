@@ -16,8 +16,10 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.engine.LinkFrame;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.Claim;
+import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveMessage.Begin;
@@ -98,6 +100,20 @@ final class RangeRecoveryScenarioTest {
 
         assertEquals(List.of(range.withShardId(HOME)), getRanges(THIRD).lostArrivals());
         assertSingleOwner(THIRD, 1);
+    }
+
+    @Test
+    void exceedsIdEpochOfLostArrivalBeforeSourceReportsItsDependency() {
+        Backup destination = copyShard(THIRD);
+        recoverShards(copyShard(HOME));
+        moveRange(HOME, THIRD);
+        int lostEpoch = fetchIdEpoch(THIRD);
+        network.holdFrames(
+                frame -> frame.isFromShardToShard(HOME, THIRD) && !frame.hasMessage(MoveMessage.Broadcast.class));
+
+        recoverShards(destination);
+
+        assertEquals(List.of(1, 2), List.of(lostEpoch, fetchIdEpoch(THIRD)));
     }
 
     /** THIRD reports the claim that HOME has derived from the ranges of system schema 1. */
@@ -515,6 +531,13 @@ final class RangeRecoveryScenarioTest {
         return scenario.createCall(INCREMENT, HOME, counter)
                 .sendTo(scenario.getLeader(shardId))
                 .awaitCount();
+    }
+
+    private int fetchIdEpoch(int shardId) {
+        return IdEpochs.getEpoch(scenario.createCall(CounterApplication.INCREMENT_WITH_TIME, HOME, counter)
+                .sendTo(scenario.getLeader(shardId))
+                .awaitCounts()
+                .getLast());
     }
 
     private RangeStatus getRanges(int shardId) {

@@ -3,6 +3,7 @@ package io.hotshard.cluster.backup;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.protocol.ShardRange;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param owners the shard whose files hold each range; its effects on other ranges are void
  * @param attachments files that the backup only stores
  * @param timeBounds those of all shards, merged; null in format 1
+ * @param lastScheduledCallId the highest of all shards; null before format 3
  */
 public record BackupManifest(
         long backupId,
@@ -29,7 +31,8 @@ public record BackupManifest(
         List<ShardRange> owners,
         List<ShardFiles> shards,
         List<FileEntry> attachments,
-        @Nullable TimeBounds timeBounds) {
+        @Nullable TimeBounds timeBounds,
+        @Nullable Long lastScheduledCallId) {
     private static final String FILE_NAME = "manifest";
     private static final String TEMPORARY_FILE_NAME = "manifest.tmp";
     private static final int MAX_BYTES = 64 << 20;
@@ -53,6 +56,11 @@ public record BackupManifest(
         } catch (MalformedDataException e) {
             throw new DamagedFileException(FILE_NAME, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Before format 3, scheduled calls and transactions had one counter. */
+    long getLastScheduledCallId() {
+        return lastScheduledCallId == null ? IdEpochs.getCounter(counters.lastId()) : lastScheduledCallId;
     }
 
     public List<FileEntry> listFiles() {

@@ -65,7 +65,8 @@ public sealed interface BackupMessage {
     record LoadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) implements LeaderRequest {}
 
     record FinishRestore(
-            long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds) implements LeaderRequest {}
+            long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds, long lastScheduledCallId)
+            implements LeaderRequest {}
 
     /** A leader's answer to a {@link LoadChunk}. */
     sealed interface ChunkReply extends BackupMessage {}

@@ -98,7 +98,13 @@ public final class BackupWriter implements AutoCloseable {
             attachments.add(new FileEntry(attachment.getKey(), appender.getDigest()));
         }
         BackupManifest manifest = new BackupManifest(
-                backupId, cut.mergeCounters(), cut.findOwners(), shards, attachments, cut.mergeTimeBounds());
+                backupId,
+                cut.mergeCounters(),
+                cut.findOwners(),
+                shards,
+                attachments,
+                cut.mergeTimeBounds(),
+                cut.findLastScheduledCallId());
         new Backup(files, manifest).verifyFiles(environment, progress);
         manifest.publishFile(files);
         return manifest;

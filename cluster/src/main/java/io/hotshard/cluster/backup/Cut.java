@@ -101,6 +101,14 @@ final class Cut {
                         ShardCounters::mergeWith);
     }
 
+    long findLastScheduledCallId() {
+        return copies.stream()
+                .mapToLong(copy ->
+                        ShardMetadata.readLastScheduledCallId(copy.getImage().getSystemRows()))
+                .max()
+                .orElse(0);
+    }
+
     TimeBounds mergeTimeBounds() {
         return copies.stream()
                 .map(copy -> ShardMetadata.readTimeBounds(copy.getImage().getSystemRows()))

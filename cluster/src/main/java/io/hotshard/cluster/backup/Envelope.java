@@ -16,7 +16,7 @@ import io.hotshard.storage.files.BlockChecksum;
  */
 final class Envelope {
     /** Also the version of {@link BatchFile}, and of the way in which {@link RestoreStream} divides it into chunks. */
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     private static final int FIRST_VERSION = 1;
 

@@ -88,7 +88,8 @@ final class LeaderRequests {
             case MoveRange move -> restore.moveRange(move.backupId(), move.range(), leader.nowNs());
             case PinRanges pin -> restore.pinRanges(pin.backupId());
             case FinishRestore finish ->
-                restore.finishRestore(finish.backupId(), finish.counters(), finish.timeBounds());
+                restore.finishRestore(
+                        finish.backupId(), finish.counters(), finish.timeBounds(), finish.lastScheduledCallId());
         }
         return null;
     }

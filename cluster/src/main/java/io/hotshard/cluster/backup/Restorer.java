@@ -8,6 +8,7 @@ import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
 import io.hotshard.cluster.backup.BackupMessage.MoveRange;
 import io.hotshard.cluster.backup.BackupMessage.PinRanges;
 import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.engine.move.RestoreStatus.Phase;
 import io.hotshard.protocol.Frames;
@@ -41,6 +42,11 @@ public final class Restorer {
     private final Map<Integer, RestoreStatus> statusesByShardId = new ConcurrentSkipListMap<>();
 
     public Restorer(BackupEnvironment environment, Backup backup, BackupOptions options) throws IOException {
+        long lastId = backup.getManifest().counters().lastId();
+        if (!IdEpochs.canRestoreAfter(lastId)) {
+            throw new IOException("the backup has idEpoch=" + IdEpochs.getEpoch(lastId)
+                    + ", so a restore would overflow the transaction IDs; export its tables instead");
+        }
         this.environment = environment;
         this.backup = backup;
         this.backupId = backup.getManifest().backupId();
@@ -90,7 +96,8 @@ public final class Restorer {
                 loadShards(progress);
             }
             BackupManifest manifest = backup.getManifest();
-            askAllShards(new FinishRestore(backupId, manifest.counters(), manifest.timeBounds()));
+            askAllShards(new FinishRestore(
+                    backupId, manifest.counters(), manifest.timeBounds(), manifest.getLastScheduledCallId()));
         } catch (AlreadyLoadedException e) {
             throw e;
         } catch (IOException e) {

@@ -2,13 +2,13 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.replication.Replica;
 import io.hotshard.storage.rows.RowStore;
-import java.time.Duration;
 import java.time.Instant;
 
 /**
- * A shard's IDs. The time since the origin, at a fixed rate, gives the clock's ID, which exceeds every ID that the shard
- * has allocated, also in entries that it has lost. See journal/bugs/clocks-and-ids/restore-repeats-ids.md.
+ * A shard's IDs, as {@link IdEpochs} lays them out. The time since the origin, at a fixed rate, gives the clock's counter. It
+ * exceeds that of every ID that the shard has allocated in the current epoch, also in entries that it has lost.
  */
 final class IdCounter {
     /** The latest origin of any cluster. It is a constant, so no clock determines it, and no loss of data affects it. */
@@ -17,17 +17,40 @@ final class IdCounter {
     /** More IDs than an executor can allocate in a millisecond. */
     private static final long MAX_IDS_PER_MILLI = 4096;
 
-    /** Reached after 65 years. A later clock is ignored, which leaves 2^49 IDs below 2^53. */
-    private static final long MAX_CLOCK_ID = (1L << 53) - (1L << 49);
+    /** Reached after 65 years. A later clock is ignored, which leaves 2^49 IDs in the epoch. */
+    private static final long MAX_CLOCK_COUNTER = (1L << IdEpochs.COUNTER_BITS) - (1L << 49);
 
-    /** Bounds the IDs that are used up when the clocks go back, for example to 1970. */
-    private static final long MAX_ORIGIN_SHIFT_MS = Duration.ofDays(366).toMillis();
+    /** What an executor can allocate in a second, and so after its last report to a witness. */
+    private static final long MAX_UNREPORTED_ID_COUNT = 1000 * MAX_IDS_PER_MILLI;
 
-    /** What the clock's ID advances in about three days. */
-    private static final long MIN_RESTORE_GAP = 1L << 40;
+    /**
+     * The row at {@link MetadataRows#ID_ORIGIN_KEY}. That of system schema 2 has only the first field, and that of schema 3 two.
+     *
+     * @param originMs includes the shift
+     */
+    private record Row(long originMs, long shiftMs, long scheduledCallLead, long minEpoch) {
+        static Row readRow(RowStore rows, long defaultOriginMs) {
+            ByteReader reader = MetadataRows.readRow(rows, MetadataRows.ID_ORIGIN_KEY, new ByteWriter());
+            return reader == null
+                    ? new Row(defaultOriginMs, 0, 0, 0)
+                    : new Row(reader.readLong(), readField(reader), readField(reader), readField(reader));
+        }
 
-    /** About 37 hours. Its IDs are fewer than MIN_RESTORE_GAP, so that gap covers one recovery. */
-    private static final long MAX_RECOVERY_SKIP_MS = MIN_RESTORE_GAP / 2 / MAX_IDS_PER_MILLI;
+        private static long readField(ByteReader reader) {
+            return reader.hasRemaining() ? reader.readLong() : 0;
+        }
+
+        void writeRow(EffectWriter effects) {
+            ByteWriter value = new ByteWriter();
+            value.writeLong(originMs);
+            value.writeLong(shiftMs);
+            value.writeLong(scheduledCallLead);
+            value.writeLong(minEpoch);
+            effects.putSystemRow(SystemTables.METADATA, MetadataRows.ID_ORIGIN_KEY, 0, value);
+        }
+    }
+
+    private final long inheritedScheduledCallLead;
 
     private long lastId;
     private long originMs;
@@ -35,31 +58,40 @@ final class IdCounter {
     private long shiftMs;
     /** The lowest difference between the quorum's time and the monotonic time since shiftMs was last reduced. */
     private long minClockOffsetMs = Long.MAX_VALUE;
+    /** A scheduled call's ID has no bits for the epoch. It is the counter plus this, and never decreases. */
+    private long scheduledCallLead;
+    /** The epoch to start once the time is known. It is logged, since the term can end before that. */
+    private int minEpoch;
 
-    private long loggedOriginMs;
-    private long loggedShiftMs;
+    private long quorumTimeMs = Replica.UNKNOWN_TIME;
+    private Row loggedRow;
 
     IdCounter(RowStore rows, ShardCounters stored) {
+        Row row = Row.readRow(rows, stored.idOriginMs());
         lastId = stored.lastId();
-        ByteReader reader = MetadataRows.readRow(rows, MetadataRows.ID_ORIGIN_KEY, new ByteWriter());
-        if (reader != null) {
-            reader.skipBytes(Long.BYTES);
-            // The row of system schema 2 ends after the origin.
-            shiftMs = reader.hasRemaining() ? reader.readLong() : 0;
-        }
+        shiftMs = row.shiftMs();
         originMs = Math.min(stored.idOriginMs() + shiftMs, MAX_ORIGIN_MS);
-        loggedOriginMs = originMs;
-        loggedShiftMs = shiftMs;
+        scheduledCallLead = row.scheduledCallLead();
+        inheritedScheduledCallLead = scheduledCallLead;
+        minEpoch = (int) row.minEpoch();
+        loggedRow = createRow();
     }
 
     /** Returns the logged origin with its shift, or defaultOriginMs if the shard has never lowered it. */
     static long readOriginMs(RowStore rows, long defaultOriginMs) {
-        ByteReader reader = MetadataRows.readRow(rows, MetadataRows.ID_ORIGIN_KEY, new ByteWriter());
-        return reader == null ? defaultOriginMs : reader.readLong();
+        return Row.readRow(rows, defaultOriginMs).originMs();
+    }
+
+    static long readLastScheduledCallId(RowStore rows, long lastId) {
+        return IdEpochs.getCounter(lastId) + Row.readRow(rows, 0).scheduledCallLead();
     }
 
     long getLastId() {
         return lastId;
+    }
+
+    long getLastScheduledCallId() {
+        return IdEpochs.getCounter(lastId) + scheduledCallLead;
     }
 
     /** Excludes the shift, which the next owner of a range derives from its own clocks. */
@@ -72,42 +104,52 @@ final class IdCounter {
     }
 
     void raiseLastId(long minLastId) {
-        lastId = Math.max(lastId, minLastId);
+        if (IdEpochs.getEpoch(minLastId) > getEpoch()) {
+            startEpoch(minLastId);
+        } else if (minLastId > lastId) {
+            setLastId(minLastId);
+        }
     }
 
-    /** Skips every ID that the shard can have allocated by quorumTimeMs. */
-    void skipIds(long quorumTimeMs) {
-        if (computeLeadMs(quorumTimeMs) <= 0) {
+    /** Skips every ID that the shard can have allocated by the term's first known time. */
+    void skipIds(long newQuorumTimeMs) {
+        quorumTimeMs = newQuorumTimeMs;
+        if (computeLeadMs() <= 0) {
             shiftMs = 0;
         }
-        long clockId = computeClockId(quorumTimeMs);
-        if (clockId <= MAX_CLOCK_ID) {
-            raiseLastId(clockId);
-        }
+        raiseLastId(IdEpochs.createId(getEpoch(), computeClockCounter()));
+        startMinEpoch();
+    }
+
+    /** Continues above every ID that a lost history can have allocated in the epoch of lostId. */
+    void skipEpochOf(long lostId) {
+        raiseMinEpoch(IdEpochs.getEpoch(lostId) + 1);
+    }
+
+    /** Does the same for the last lost ID that another node knows, which also bounds the IDs of scheduled calls. */
+    void skipLostIds(long lostId) {
+        skipEpochOf(lostId);
+        // Only the last epoch needs this.
+        raiseLastId(lostId + MAX_UNREPORTED_ID_COUNT);
+        skipScheduledCallIds(IdEpochs.getCounter(lostId), inheritedScheduledCallLead + MAX_UNREPORTED_ID_COUNT);
     }
 
     /**
-     * Skips the IDs that lost entries can have allocated from loggedTimeMs to quorumTimeMs, if the counter is too far ahead
-     * for a shift of the origin. {@link #skipIds} then has no effect.
+     * Keeps the clock's counter above one that has followed clocks that were ahead, here or on another shard. Clocks that
+     * are behind look the same, so a step forward reduces the shift again.
      */
-    void continueAfterRecovery(long loggedTimeMs, long quorumTimeMs) {
-        if (computeLeadMs(quorumTimeMs) - shiftMs > MAX_ORIGIN_SHIFT_MS) {
-            lastId += Math.clamp(quorumTimeMs - loggedTimeMs, 0, MAX_RECOVERY_SKIP_MS) * MAX_IDS_PER_MILLI;
-        }
-    }
-
-    /**
-     * Keeps the clock's ID above a counter that has followed clocks that were ahead, here or on another shard. Clocks
-     * that are behind look the same, so a step forward reduces the shift again.
-     */
-    void adjustOrigin(long quorumTimeMs, long monotonicMs) {
+    void adjustOrigin(long newQuorumTimeMs, long monotonicMs) {
+        quorumTimeMs = newQuorumTimeMs;
         long clockOffsetMs = quorumTimeMs - monotonicMs;
         minClockOffsetMs = Math.min(minClockOffsetMs, clockOffsetMs);
         if (clockOffsetMs - minClockOffsetMs > ShardTime.MAX_SKEW_MS) {
             minClockOffsetMs = clockOffsetMs;
-            shiftMs = Math.clamp(computeLeadMs(quorumTimeMs), 0, shiftMs);
+            shiftMs = Math.clamp(computeLeadMs(), 0, shiftMs);
         }
-        increaseShift(quorumTimeMs);
+        // A time before the origin, such as 1970, is certainly wrong.
+        if (computeLeadMs() - shiftMs > ShardTime.MAX_SKEW_MS && quorumTimeMs >= originMs) {
+            shiftMs = computeLeadMs();
+        }
     }
 
     /** Continues the IDs of the shard from which a range arrives. */
@@ -116,53 +158,78 @@ final class IdCounter {
         raiseLastId(otherLastId);
     }
 
-    /** Continues above the IDs that a backup's cluster has allocated, also after the backup. */
-    void continueAfterRestore(ShardCounters backup, long quorumTimeMs) {
-        continueAfterMove(backup.lastId(), backup.idOriginMs());
-        long clockId = computeClockId(quorumTimeMs);
-        skipIds(quorumTimeMs);
-        if (backup.lastId() >= clockId && computeLeadMs(backup.timeMs()) > MAX_ORIGIN_SHIFT_MS) {
-            // Together, the old cluster's recoveries can have skipped the IDs of all the time since the backup.
-            lastId += Math.clamp(quorumTimeMs - backup.timeMs(), 0, MAX_ORIGIN_SHIFT_MS) * MAX_IDS_PER_MILLI;
-        }
-        if (backup.lastId() >= clockId || backup.timeMs() > quorumTimeMs || clockId > MAX_CLOCK_ID) {
-            // The clocks of one cluster were wrong. The gap varies, so that two restores of one backup differ too.
-            lastId += MIN_RESTORE_GAP + Math.floorMod(clockId, MIN_RESTORE_GAP);
-            // No correction of the clocks closes this gap.
-            increaseShift(quorumTimeMs);
-            originMs -= shiftMs;
-            shiftMs = 0;
-        }
+    /** Continues above the IDs that a backup's cluster has allocated, also after the backup. Requires a known time. */
+    void continueAfterRestore(ShardCounters backup, long lastScheduledCallId) {
+        originMs = Math.min(originMs, backup.idOriginMs());
+        raiseMinEpoch(Math.max(getEpoch() + 1, IdEpochs.getEpoch(backup.lastId()) + IdEpochs.RESTORE_INCREMENT));
+        long elapsedMs = Math.clamp(quorumTimeMs - backup.timeMs(), 0, computeClockCounter() / MAX_IDS_PER_MILLI);
+        skipScheduledCallIds(lastScheduledCallId, elapsedMs * MAX_IDS_PER_MILLI);
     }
 
     boolean hasChanges() {
-        return originMs != loggedOriginMs || shiftMs != loggedShiftMs;
+        return originMs - shiftMs != loggedRow.originMs()
+                || shiftMs != loggedRow.shiftMs()
+                || scheduledCallLead != loggedRow.scheduledCallLead()
+                || minEpoch != loggedRow.minEpoch();
     }
 
     void writeChanges(EffectWriter effects) {
         if (hasChanges()) {
-            loggedOriginMs = originMs;
-            loggedShiftMs = shiftMs;
-            ByteWriter value = new ByteWriter();
-            value.writeLong(originMs - shiftMs);
-            value.writeLong(shiftMs);
-            effects.putSystemRow(SystemTables.METADATA, MetadataRows.ID_ORIGIN_KEY, 0, value);
+            loggedRow = createRow();
+            loggedRow.writeRow(effects);
         }
     }
 
-    private void increaseShift(long quorumTimeMs) {
-        long increaseMs = computeLeadMs(quorumTimeMs) - shiftMs;
-        if (increaseMs > ShardTime.MAX_SKEW_MS && increaseMs <= MAX_ORIGIN_SHIFT_MS) {
-            shiftMs += increaseMs;
+    private Row createRow() {
+        return new Row(originMs - shiftMs, shiftMs, scheduledCallLead, minEpoch);
+    }
+
+    private int getEpoch() {
+        return IdEpochs.getEpoch(lastId);
+    }
+
+    private void raiseMinEpoch(int epoch) {
+        minEpoch = Math.clamp(epoch, minEpoch, IdEpochs.MAX_EPOCH);
+        startMinEpoch();
+    }
+
+    private void startMinEpoch() {
+        if (quorumTimeMs != Replica.UNKNOWN_TIME) {
+            raiseLastId(IdEpochs.createId(minEpoch, 0));
         }
     }
 
-    /** Returns the shift at which the clock's ID at timeMs reaches the counter. */
-    private long computeLeadMs(long timeMs) {
-        return Math.ceilDiv(lastId, MAX_IDS_PER_MILLI) - (timeMs - originMs);
+    /** The counter returns to the clock's, so that two histories which start this epoch at different times differ. */
+    private void startEpoch(long minLastId) {
+        shiftMs = 0;
+        setLastId(Math.max(minLastId, IdEpochs.createId(IdEpochs.getEpoch(minLastId), computeClockCounter())));
     }
 
-    private long computeClockId(long timeMs) {
-        return (timeMs - originMs + shiftMs) * MAX_IDS_PER_MILLI;
+    private void setLastId(long id) {
+        long lastScheduledCallId = getLastScheduledCallId();
+        lastId = id;
+        // The lead must not carry into the bits of the shard ID.
+        scheduledCallLead = Math.clamp(MAX_CLOCK_COUNTER - IdEpochs.getCounter(id), 0, scheduledCallLead);
+        raiseLastScheduledCallId(lastScheduledCallId);
+    }
+
+    private void skipScheduledCallIds(long knownId, long laterIdCount) {
+        raiseLastScheduledCallId(Math.max(knownId, Math.min(knownId + laterIdCount, MAX_CLOCK_COUNTER)));
+    }
+
+    private void raiseLastScheduledCallId(long minId) {
+        scheduledCallLead = Math.max(scheduledCallLead, minId - IdEpochs.getCounter(lastId));
+    }
+
+    /** Returns the shift at which the clock's counter reaches that of lastId. */
+    private long computeLeadMs() {
+        return Math.ceilDiv(IdEpochs.getCounter(lastId), MAX_IDS_PER_MILLI) - (quorumTimeMs - originMs);
+    }
+
+    /** Returns 0 if the time is unknown or out of range. */
+    private long computeClockCounter() {
+        long ageMs = quorumTimeMs - originMs + shiftMs;
+        boolean isInRange = ageMs >= 0 && ageMs <= MAX_CLOCK_COUNTER / MAX_IDS_PER_MILLI;
+        return quorumTimeMs != Replica.UNKNOWN_TIME && isInRange ? ageMs * MAX_IDS_PER_MILLI : 0;
     }
 }

@@ -100,6 +100,10 @@ public final class ShardMetadata {
         return readCounters(rows, 0).lastId();
     }
 
+    public static long readLastScheduledCallId(RowStore rows) {
+        return IdCounter.readLastScheduledCallId(rows, readLastId(rows));
+    }
+
     public long getCatalogVersion() {
         return catalogVersion;
     }
@@ -113,11 +117,12 @@ public final class ShardMetadata {
     }
 
     /**
-     * Makes the term's first known time raise the floor without a speed limit. A recovery can have lost the entries of a
-     * higher floor, whose results are deleted.
+     * Makes the term's first known time start an ID epoch, and raise the floor without a speed limit. A recovery can have
+     * lost the entries of a higher floor, whose results are deleted.
      */
     public void recordRecovery() {
         followsRecovery = true;
+        ids.skipEpochOf(ids.getLastId());
     }
 
     /**
@@ -133,9 +138,7 @@ public final class ShardMetadata {
         time.advanceTime(quorumTimeMs, monotonicMs);
         if (isFirstTime) {
             ids.skipIds(quorumTimeMs);
-            if (followsRecovery) {
-                ids.continueAfterRecovery(loggedTimeMs, quorumTimeMs);
-            }
+
             termStartId = ids.getLastId();
             expiry.startTerm(storedOriginMs, monotonicMs);
             if (followsRecovery) {
@@ -210,14 +213,30 @@ public final class ShardMetadata {
         ids.raiseLastId(minLastId);
     }
 
+    /** Continues in a later epoch than that of lostId, which is the last ID of a lost history that another node knows. */
+    public void skipLostIds(long lostId) {
+        ids.skipLostIds(lostId);
+        loggingRequired |= ids.hasChanges();
+    }
+
     /** Returns false until {@link #advanceTime} has had a known time. An ID allocated earlier could repeat a lost one. */
     public boolean canAllocateIds() {
         return time.hasQuorumTime();
     }
 
-    /** Returns the next ID for a transaction, a scheduled call or a loan. An ID that commits is never reused. */
+    /** Returns the next ID for a transaction or a loan. An ID that commits is never reused. */
     public long allocateId() {
         return ids.allocateId();
+    }
+
+    /** Returns the next ID for a scheduled call, which is below 2^53. */
+    public long allocateScheduledCallId() {
+        ids.allocateId();
+        return ids.getLastScheduledCallId();
+    }
+
+    public long getLastScheduledCallId() {
+        return ids.getLastScheduledCallId();
     }
 
     /** Returns the next ID, for a use that may write no row: the open batch is logged regardless. */
@@ -249,7 +268,8 @@ public final class ShardMetadata {
      *
      * @param bounds null for a backup of format 1, which has no record of expired timestamps
      */
-    public void inheritBackup(ShardRange range, ShardCounters counters, @Nullable TimeBounds bounds) {
+    public void inheritBackup(
+            ShardRange range, ShardCounters counters, @Nullable TimeBounds bounds, long lastScheduledCallId) {
         long floorMs = counters.expiryFloorMs();
         long legacyFloorMs = floorMs;
         TimestampSet expired;
@@ -262,7 +282,7 @@ public final class ShardMetadata {
             expired = bounds.expiredTimestamps();
             legacyFloorMs = bounds.legacyFloorMs();
         }
-        ids.continueAfterRestore(counters, time.getQuorumTimeMs());
+        ids.continueAfterRestore(counters, lastScheduledCallId);
         inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired).withLegacyFloor(legacyFloorMs));
     }
 

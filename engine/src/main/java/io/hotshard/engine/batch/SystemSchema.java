@@ -14,7 +14,7 @@ public final class SystemSchema {
     /** A shard of this version has no version row. */
     private static final int FIRST_VERSION = 1;
 
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     private SystemSchema() {}
 

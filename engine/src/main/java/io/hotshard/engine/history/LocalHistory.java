@@ -1,6 +1,7 @@
 package io.hotshard.engine.history;
 
 import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import io.hotshard.protocol.HistoryPosition;
@@ -8,12 +9,6 @@ import io.hotshard.replication.Terms;
 
 /** Tells which positions this shard's log has passed through. It keeps two rows per term, which outlive compaction. */
 final class LocalHistory {
-    /**
-     * What an executor can allocate in a second, and so after its last report to a witness. It includes the {@link
-     * ShardMetadata#RESERVED_ID_COUNT} IDs of early grants.
-     */
-    private static final long MAX_UNREPORTED_ID_COUNT = 4_096_000;
-
     private final HistoryTable table;
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
@@ -100,16 +95,22 @@ final class LocalHistory {
         if (lostPosition.isInSameTerm(sameTermEnd)) {
             return sameTermEnd.lastId() + 1;
         }
+
         long keptLastId = 0;
         for (HistoryPosition termEnd : table.listTermEnds()) {
-            // A term that began after a restore is no ancestor of lostPosition, and has higher IDs.
+            // A term that began after a restore is no ancestor of lostPosition, and has higher counters.
             HistoryPosition start = table.readPosition(RowKind.TERM_START, termEnd.term());
-            boolean hasEarlierStart = start.isInSameTerm(termEnd) && start.lastId() < lostPosition.lastId();
-            if (termEnd.term() < lostPosition.term() && (hasEarlierStart || termEnd.lastId() < lostPosition.lastId())) {
+            boolean hasEarlierStart = start.isInSameTerm(termEnd) && precedesId(start.lastId(), lostPosition.lastId());
+            if (termEnd.term() < lostPosition.term()
+                    && (hasEarlierStart || precedesId(termEnd.lastId(), lostPosition.lastId()))) {
                 keptLastId = termEnd.lastId();
             }
         }
         return keptLastId + 1;
+    }
+
+    private static boolean precedesId(long id, long otherId) {
+        return id < otherId && IdEpochs.getCounter(id) < IdEpochs.getCounter(otherId);
     }
 
     /** Adds this term's start to the first logged batch that can have allocated an ID. */
@@ -120,11 +121,11 @@ final class LocalHistory {
         }
     }
 
-    /** Moves the ID counter past the IDs of lostPosition, whatever the clocks say. Returns whether that has committed. */
+    /** Starts an ID epoch above that of lostPosition. Returns whether that has committed. */
     boolean skipLostIds(HistoryPosition lostPosition) {
-        long lastLostId = lostPosition.lastId() + MAX_UNREPORTED_ID_COUNT;
-        metadata.raiseLastId(lastLostId);
-        if (lastLostId <= pipeline.getCommittedLastId()) {
+        metadata.skipLostIds(lostPosition.lastId());
+        int committedEpoch = IdEpochs.getEpoch(pipeline.getCommittedLastId());
+        if (committedEpoch > IdEpochs.getEpoch(lostPosition.lastId()) || committedEpoch >= IdEpochs.MAX_EPOCH) {
             return true;
         }
         // Only a batch with an effect logs the counter.

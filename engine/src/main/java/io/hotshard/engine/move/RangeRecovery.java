@@ -106,6 +106,8 @@ final class RangeRecovery {
             // This shard made the claim itself at the upgrade, so it implies no lost arrival.
             ownership.storeClaim(claim);
         } else {
+            // This shard's IDs had continued from the generation.
+            metadata.skipLostIds(claim.generation());
             adoptClaim(claim);
         }
     }

@@ -97,9 +97,10 @@ public final class ShardRestore {
     }
 
     /** Starts serving. Every shard of the cluster must have committed all its chunks. */
-    public void finishRestore(long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds) {
+    public void finishRestore(
+            long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds, long lastScheduledCallId) {
         if (isLoading(backupId)) {
-            context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, timeBounds);
+            context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, timeBounds, lastScheduledCallId);
             writeRestore(new Restore(backupId, true, true));
         }
     }

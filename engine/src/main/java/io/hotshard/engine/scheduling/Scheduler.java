@@ -79,7 +79,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         this.effects = effects;
         this.metadata = metadata;
         this.statistics = statistics;
-        this.inheritedLastId = metadata.getLastId();
+        this.inheritedLastId = metadata.getLastScheduledCallId();
         this.inheritedTimeMs = metadata.getTimeMs();
     }
 
@@ -127,7 +127,7 @@ public final class Scheduler implements ScheduledCallEncoder {
     /** A call that was already due at the start of the term belongs to a backlog. */
     private boolean tryTakeReservedPermit(ScheduledCall key, long timeMs) {
         long id = key.callId() ^ getCallIdPrefix();
-        boolean isOwnCall = id > inheritedLastId && id <= metadata.getLastId();
+        boolean isOwnCall = id > inheritedLastId && id <= metadata.getLastScheduledCallId();
         return isOwnCall
                 ? reservedPermits.tryTakePermit(key.timeMs(), timeMs)
                 : key.timeMs() > inheritedTimeMs && reservedPermits.tryTakeInheritedPermit(key.timeMs(), timeMs);

@@ -319,8 +319,8 @@ public final class Transaction extends AbstractTransactionContext {
         }
         int offset = values.getLength();
         long id = caller.starvation == null
-                ? metadata.allocateId()
-                : caller.starvation.scheduledCallIds.getId(scheduledCallCount++, metadata::allocateId);
+                ? metadata.allocateScheduledCallId()
+                : caller.starvation.scheduledCallIds.getId(scheduledCallCount++, metadata::allocateScheduledCallId);
         ScheduledCall scheduled = scheduler.encodeCall(
                 Math.max(timeMs, predictedTimeMs), id, caller.partitionHash, function, arguments, values);
         offset = prepareWrite(offset);

@@ -191,7 +191,7 @@ final class LegacyExpiryTest {
         if (isRestore) {
             startTerm();
             metadata.inheritBackup(
-                    ALL_HASHES, new ShardCounters(UPGRADE_TIME_MS, LEGACY_FLOOR_MS, 1, CREATION_TIME_MS), null);
+                    ALL_HASHES, new ShardCounters(UPGRADE_TIME_MS, LEGACY_FLOOR_MS, 1, CREATION_TIME_MS), null, 1);
         } else {
             ByteWriter counters = new ByteWriter();
             for (long value : new long[] {LEGACY_FLOOR_MS, UPGRADE_TIME_MS, 1, 0}) {
@@ -214,7 +214,7 @@ final class LegacyExpiryTest {
         effects = new EffectWriter(rows, null, _ -> {});
         startTerm();
         if (isBackup) {
-            metadata.inheritBackup(range, counters, bounds);
+            metadata.inheritBackup(range, counters, bounds, counters.lastId());
         } else {
             metadata.inheritRange(range, bounds, counters.lastId(), counters.idOriginMs());
         }
