@@ -62,15 +62,19 @@ final class VersionsFixture extends CallRecorder {
     void writeReplacedArchive(Path archive) throws Exception {
         cluster.startNodes();
         recordWrites(1);
-        cluster.killNodes();
-        for (var node : cluster.file.nodes()) {
-            Files.copy(
-                    buildVersion(2, buildDirectory),
-                    cluster.directory.resolve("node-" + node.id() + "/application.jar"),
-                    StandardCopyOption.REPLACE_EXISTING);
-        }
-        cluster.startNodes();
+        replaceJar(buildVersion(2, buildDirectory), 3);
         recordWrites(2);
+        finishArchive(archive);
+    }
+
+    /** The cluster never had a deploy. Nodes 0 and 1 have a jar with an added function, and node 2 that of init. */
+    void writePartlyReplacedArchive(Path archive) throws Exception {
+        cluster.startNodes();
+        recordWrites(1);
+        String declaration = "defineCredit(\"credit\"),";
+        String source = readSource(1).replace(declaration, declaration + "defineCredit(\"creditAdded\"),");
+        replaceJar(DeployedFixture.buildJar("Accounts", source, buildDirectory.resolve("accounts-added")), 2);
+        recordCredits("accounts-1.jar", "credit");
         finishArchive(archive);
     }
 
@@ -87,6 +91,16 @@ final class VersionsFixture extends CallRecorder {
         String source = Files.readString(FixtureWriter.SOURCE_DIRECTORY.resolve("Accounts.java"))
                 .replace("VERSION = 1;", "VERSION = " + version + ";");
         return version == MAX_VERSION ? source.replaceAll(".*// removed\n", "") : source;
+    }
+
+    /** Restarts the cluster with jarFile as the application.jar of the first nodeCount nodes. */
+    private void replaceJar(Path jarFile, int nodeCount) throws IOException {
+        cluster.killNodes();
+        for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+            Path configuredJar = cluster.directory.resolve("node-" + nodeId + "/application.jar");
+            Files.copy(jarFile, configuredJar, StandardCopyOption.REPLACE_EXISTING);
+        }
+        cluster.startNodes();
     }
 
     private void deployJar(Path jarFile) throws IOException {

@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  *   <li>ticketing and deployed have checkpoints, log tails, spilled results, lent rows, an outbox row, pending scheduled
  *       calls and an isolated partition. deployed also has a failed scheduled call.
  *   <li>versions has results of three deployed jars, which differ in homes, constructors and functions.
- *   <li>replaced-jar has results of two configured jars, and never had a deploy.
+ *   <li>replaced-jar has results of two configured jars, and never had a deploy. In partly-replaced-jar, one node still
+ *       has the first jar.
  *   <li>multi-release runs the base classes of a deployed multi-release jar.
  *   <li>recovered has a shard that lost transactions and was resumed by recover.
  * </ul>
@@ -62,6 +63,7 @@ class ReleasedDataTest {
                 "b781a51f/deployed",
                 "b781a51f/versions",
                 "b781a51f/replaced-jar",
+                "b781a51f/partly-replaced-jar",
                 "b781a51f/multi-release",
                 "b781a51f/recovered"
             })
@@ -126,6 +128,7 @@ class ReleasedDataTest {
                 "b781a51f/deployed",
                 "b781a51f/versions",
                 "b781a51f/replaced-jar",
+                "b781a51f/partly-replaced-jar",
                 "b781a51f/multi-release",
                 "b781a51f/recovered"
             })
