@@ -45,15 +45,12 @@ public final class ClientCall extends FunctionCall {
 
     /** Other attempts that arrived while this one was waiting, and get its reply. */
     public List<Caller> retries = List.of();
-    /** Whether the attempt has waited for rows or for the disk. */
-    public boolean waiting;
+
     /** Whether recent calls like this one have borrowed predictable rows. */
     public boolean hasLoanPredictor;
 
     /** Set if another version of the application can have executed the request in another partition. */
     public @Nullable Comparison comparison;
-    /** Whether those partitions have had no result since the attempt was admitted. */
-    public boolean isCompared;
 
     /** Equal for all attempts at one request. */
     public long requestHash;
@@ -70,6 +67,9 @@ public final class ClientCall extends FunctionCall {
 
     /** Starts the attempt that is frame's current call. */
     public void readHeader(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        if (getState() != CallState.QUEUED) {
+            transitionTo(CallState.QUEUED);
+        }
         this.connection = connection;
         this.callId = frame.getCallId();
         this.functionId = frame.getFunctionId();
@@ -158,7 +158,7 @@ public final class ClientCall extends FunctionCall {
 
     public CallTrace createTrace(long endNs) {
         UUID requestId = new UUID(requestIdHigh, requestIdLow);
-        return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, waiting);
+        return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
     }
 
     @Override

@@ -11,9 +11,6 @@ public final class DueCall extends FunctionCall {
     /** See {@link DueCallPacer}. */
     public final boolean hasPermit;
 
-    /** Whether the executor has taken the call from its queue before. */
-    public boolean isDequeued;
-
     /** Whether an earlier attempt under this leader has failed. */
     public boolean isRetry;
 

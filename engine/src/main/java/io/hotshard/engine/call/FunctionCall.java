@@ -29,8 +29,6 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
     public long hintedSecondKey;
 
     public @Nullable Starvation starvation;
-    /** Whether the call's last wait was for a partition lock, so that no other lock delays its next execution. */
-    public boolean hasWaitedForLock;
 
     public final void setHintedRow(int tableId, long firstKey, long secondKey) {
         hintedTableId = tableId;

@@ -31,7 +31,7 @@ final class DecodedCalls {
     /** Returns an object for the next {@link #addCall}. */
     ClientCall getReusableCall() {
         ClientCall call = endIndex < slots.length ? slots[endIndex] : null;
-        return call == null || call.waiting ? new ClientCall() : call;
+        return call == null || call.hasWaited() ? new ClientCall() : call;
     }
 
     void addCall(ClientCall call) {

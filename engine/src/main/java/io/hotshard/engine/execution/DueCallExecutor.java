@@ -81,8 +81,7 @@ final class DueCallExecutor {
                 return;
             }
             if (status == Status.INTERRUPTED) {
-                parkedCalls.removeCall(call);
-                scheduler.endCall(call);
+                endCall(call);
                 scheduler.rewind();
                 return;
             }
@@ -90,8 +89,7 @@ final class DueCallExecutor {
                     && status == Status.OK
                     && writeApplier.measureLocalGrowthBytes() >= ROW_OVERHEAD_BYTES + call.argumentBytes) {
                 scheduler.deferCall(call, diskRefusal);
-                scheduler.endCall(call);
-                parkedCalls.removeCall(call);
+                endCall(call);
                 return;
             }
             if (status == Status.FAILED || status == Status.REFUSED) {
@@ -105,8 +103,7 @@ final class DueCallExecutor {
             }
             statistics.countScheduledResult(call.function, result.getArray(), result.getLength());
         }
-        scheduler.endCall(call);
-        parkedCalls.removeCall(call);
+        endCall(call);
     }
 
     /** No client's timeout ends a call whose keys change in each execution, and it would keep its other rows for ever. */
@@ -119,6 +116,11 @@ final class DueCallExecutor {
                 call.key,
                 "function " + call.function + " still needs further lendable rows after "
                         + MAX_DISCARDED_EXECUTION_COUNT + " executions; their keys must not change between executions");
+        endCall(call);
+    }
+
+    private void endCall(DueCall call) {
+        call.markEnded();
         scheduler.endCall(call);
         parkedCalls.removeCall(call);
     }

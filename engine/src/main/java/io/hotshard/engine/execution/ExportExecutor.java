@@ -6,6 +6,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
+import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ExportCall;
 import io.hotshard.engine.context.ClientConnection;
@@ -95,10 +96,10 @@ final class ExportExecutor {
         while (quantumRowCount < ExportPage.MAX_VISITED_ROWS && queue.canTakeCall() && !pipeline.isOpenBatchFull()) {
             quantumRowCount += PAGE_COST_ROWS;
             ExportCall call = queue.takeCall();
+            call.transitionTo(CallState.RUNNING);
             if (catalog.findTable(call.startKey.tableId()) == null) {
                 String message = "no table has tableId=" + call.startKey.tableId();
-                requests.failCaller(
-                        call.caller, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
+                failCall(call, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
             } else {
                 executeCall(call);
             }
@@ -111,6 +112,7 @@ final class ExportExecutor {
             executeCall(call);
         } else {
             parkedCalls.removeCall(call);
+            call.transitionTo(CallState.QUEUED);
             queue.requeueCall(call);
         }
     }
@@ -124,12 +126,18 @@ final class ExportExecutor {
         byte[] reply = Requests.createOverloadError(reason).encodeReply();
         refusals.addReply(call.caller.connection(), call.caller.callId(), reply, 0, reply.length);
         refusals.sendReplies();
+        call.markEnded();
+    }
+
+    private void failCall(ExportCall call, CallError error) {
+        requests.failCaller(call.caller, error);
+        call.markEnded();
     }
 
     private void executeCall(ExportCall call) {
         long startHash = call.startKey.partitionHash();
         if (!ownership.isServed(startHash)) {
-            requests.failCaller(call.caller, redirectFactory.apply(startHash));
+            failCall(call, redirectFactory.apply(startHash));
             return;
         }
         // The stored value of a lent row may be stale, so a page ends before one, or else waits for it.
@@ -154,6 +162,7 @@ final class ExportExecutor {
         quantumRowCount += page.getVisitedRowCount();
         queue.recordPage(call, result.getLength());
         requests.sendReply(call.caller, result.getArray(), 0, result.getLength());
+        call.markEnded();
         parkedCalls.removeCall(call);
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.engine.call.Call;
+import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.call.ExportCall;
@@ -89,11 +90,12 @@ final class ParkedCalls {
         RowKeys keys = new RowKeys(1);
         keys.addKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
         exportCalls.add(call);
-        parkCall(call, keys, null);
+        parkCall(call, CallState.AWAITING_ROWS, keys, null);
     }
 
     /** Parks call, for the first time or again, until the rows of all keys are here and gate is open. */
-    void parkCall(Call call, RowKeys keys, @Nullable CallGate gate) {
+    void parkCall(Call call, CallState waitState, RowKeys keys, @Nullable CallGate gate) {
+        call.transitionTo(waitState);
         if (!call.isParked()) {
             countCall(call, 1);
         }
@@ -126,7 +128,6 @@ final class ParkedCalls {
     }
 
     private void endStarvation(FunctionCall call) {
-        call.hasWaitedForLock = false;
         if (call.starvation != null) {
             call.starvation = null;
             if (lock.isHeld()) {

@@ -2,6 +2,7 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.call.Starvation;
 import io.hotshard.engine.loan.CallGate;
@@ -85,10 +86,9 @@ final class StarvingCalls {
     /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdOrderingRunner}. */
     <C extends FunctionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
         RowKeys keys = transaction.getLendableAccesses().getKeys();
-        boolean hasWaitedForLock = call.hasWaitedForLock;
-        call.hasWaitedForLock = false;
+        boolean hasWaitedForLock = call.getState() == CallState.RESUMED_AFTER_LOCK;
         if (call.getKeyChangeCount() < MIN_KEY_CHANGE_COUNT) {
-            parkedCalls.parkCall(call, keys, null);
+            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, null);
             return;
         }
         long nowNs = clock.getMonotonicNs();
@@ -133,12 +133,15 @@ final class StarvingCalls {
         if (turnGate != null) {
             // The holder's commit changes this call's keys, and a time that was planned before it would only prolong
             // the lock.
-            call.hasWaitedForLock = true;
-            parkedCalls.parkCall(call, currentKeys, turnGate);
+            parkedCalls.parkCall(call, CallState.AWAITING_LOCK, currentKeys, turnGate);
         } else if (futureKeys != null && dependsOnTime) {
-            parkedCalls.parkCall(call, futureKeys, gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate()));
+            parkedCalls.parkCall(
+                    call,
+                    CallState.AWAITING_ROWS,
+                    futureKeys,
+                    gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate()));
         } else {
-            parkedCalls.parkCall(call, currentKeys, null);
+            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, currentKeys, null);
         }
     }
 
@@ -159,7 +162,7 @@ final class StarvingCalls {
     @Nullable
     CallGate findLockGate(FunctionCall call) {
         boolean isExempt = !lock.isHeld()
-                || call.hasWaitedForLock
+                || call.getState() == CallState.RESUMED_AFTER_LOCK
                 || call.function.isReadOnly()
                 || isPlanExempt(call.starvation)
                 || !parkedCalls.hasCapacityForLockWait(
@@ -181,11 +184,11 @@ final class StarvingCalls {
     }
 
     void parkForLock(FunctionCall call, CallGate gate) {
-        call.hasWaitedForLock = true;
         if (call.starvation != null) {
             call.starvation.wasDelayedByLock = true;
         }
-        parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys(), gate);
+        parkedCalls.parkCall(
+                call, CallState.AWAITING_LOCK, transaction.getLendableAccesses().getKeys(), gate);
     }
 
     /**

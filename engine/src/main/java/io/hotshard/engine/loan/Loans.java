@@ -189,19 +189,17 @@ public final class Loans {
             return false;
         }
         call.timestamp = timestamps.issueTimestamp(nowNs);
-        call.isPredicted = true;
-        predictedAcquires.recordRequest(call, nowNs);
+        predictedAcquires.recordRequest(call, true, nowNs);
         return true;
     }
 
     /** Starts a wait for keys and a closed gate. Without a gate, a key must be missing. They replace the earlier keys. */
     public void requestRows(RowWaiter call, RowKeys keys, @Nullable CallGate gate) {
-        call.isPredicted = false;
         if (!call.isParked()) {
             call.timestamp = timestamps.issueTimestamp(nowNs);
             int ownerShardId = gate == null ? findSoleOwnerShardId(keys) : Frames.NO_SHARD;
             if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(call, keys, ownerShardId, false)) {
-                predictedAcquires.recordRequest(call, nowNs);
+                predictedAcquires.recordRequest(call, false, nowNs);
                 return;
             }
             call.reservation = new Reservation(call, getWaiters(), false);
@@ -246,7 +244,7 @@ public final class Loans {
         Reservation reservation = Objects.requireNonNull(call.reservation);
 
         RowKeys deferredKeys = reservation.takeDeferredKeys();
-        return (deferredKeys == null || call.isPredicted || claimRows(reservation, deferredKeys))
+        return (deferredKeys == null || call.isAwaitingPredictedRows() || claimRows(reservation, deferredKeys))
                 && checkOutboxCapacity(reservation);
     }
 

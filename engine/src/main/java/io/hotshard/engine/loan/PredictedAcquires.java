@@ -16,10 +16,10 @@ final class PredictedAcquires {
     private final ArrayDeque<OptimisticGroup> groups = new ArrayDeque<>();
 
     /** Follows the addition of call to its group. */
-    void recordRequest(RowWaiter call, long nowNs) {
+    void recordRequest(RowWaiter call, boolean isPredicted, long nowNs) {
         OptimisticGroup group = Objects.requireNonNull(call.group);
-        group.hasPredictedCalls |= call.isPredicted;
-        if ((call.isPredicted || group.owner.isLate) && group.deadlineNs == Long.MAX_VALUE) {
+        group.hasPredictedCalls |= isPredicted;
+        if ((isPredicted || group.owner.isLate) && group.deadlineNs == Long.MAX_VALUE) {
             group.deadlineNs = nowNs + TIMEOUT_NS;
             groups.add(group);
         }

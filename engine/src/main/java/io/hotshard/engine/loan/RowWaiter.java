@@ -16,9 +16,6 @@ public abstract class RowWaiter {
 
     long groupRowMask;
 
-    /** Whether the rows were requested before the first execution, so that the call may not need them. */
-    boolean isPredicted;
-
     @Nullable
     Reservation reservation;
 
@@ -31,6 +28,9 @@ public abstract class RowWaiter {
 
     /** Returns the constant number of bytes that count against the limit of the shard which the call awaits. */
     public abstract int getChargedBytes();
+
+    /** Returns whether the rows were requested before the first execution, so that the call may not need them. */
+    protected abstract boolean isAwaitingPredictedRows();
 
     /** Returns whether nobody waits for the call's result any more, so that it can be refused. */
     public boolean isAbandoned(long nowNs) {

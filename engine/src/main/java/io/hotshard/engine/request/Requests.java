@@ -9,6 +9,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.InvalidCall;
@@ -123,10 +124,9 @@ public final class Requests {
         return waitingCalls.prefetchBucket(call);
     }
 
-    /** Lists call, and lets retries attach to it, until it is answered. */
-    public void markWaiting(ClientCall call) {
-        if (!call.waiting) {
-            call.waiting = true;
+    /** Lists call, and lets retries attach to it, until it is answered. Must precede its transition to a waiting state. */
+    public void registerWaitingCall(ClientCall call) {
+        if (!call.hasWaited()) {
             call.compactArguments();
             waitingCalls.addCall(call);
         }
@@ -134,9 +134,10 @@ public final class Requests {
 
     /** Unlists call without answering it, because new calls take over its callers. */
     public void withdrawCall(ClientCall call) {
-        if (call.waiting) {
+        if (call.hasWaited()) {
             waitingCalls.removeCall(call);
         }
+        call.markEnded();
     }
 
     public boolean hasCompletedLookups() {
@@ -252,12 +253,13 @@ public final class Requests {
             recordReply(call, reply, offset, length);
         }
         pipeline.addReply(call.connection, call.callId, reply, offset, length);
-        if (call.waiting) {
+        if (call.hasWaited()) {
             waitingCalls.removeCall(call);
             for (int index = 0; index < call.retries.size(); index++) {
                 sendReply(call.retries.get(index), reply, offset, length);
             }
         }
+        call.markEnded();
     }
 
     private void recordReply(ClientCall call, byte[] reply, int offset, int length) {
@@ -350,6 +352,7 @@ public final class Requests {
                     new CallError(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message, RETRY_DELAY_MS, Frames.NO_NODE, 0));
         }
         original.addRetry(retry);
+        retry.markEnded();
     }
 
     private void startDiskLookup(ClientCall call) {
@@ -357,7 +360,8 @@ public final class Requests {
             failCall(call, createOverloadError("too many old request IDs are being looked up on disk"));
             return;
         }
-        markWaiting(call);
+        registerWaitingCall(call);
+        call.transitionTo(CallState.AWAITING_DISK_LOOKUP);
         diskLookups.addCall(call);
     }
 }

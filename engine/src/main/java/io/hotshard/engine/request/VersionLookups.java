@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.VersionComparator;
+import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.ClientCall.Comparison;
 import io.hotshard.protocol.CallError;
@@ -54,7 +55,8 @@ public final class VersionLookups {
         }
         int byteCount = call.getParkedBytes();
         waitingBytes += byteCount;
-        requests.markWaiting(call);
+        requests.registerWaitingCall(call);
+        call.transitionTo(CallState.AWAITING_REMOTE_LOOKUP);
         callsByKey.put(new Key(call), call);
         call.catalog
                 .getComparator()
@@ -87,7 +89,6 @@ public final class VersionLookups {
             return null;
         }
         if (completion.reply().length == 0) {
-            call.isCompared = true;
             return call;
         }
         requests.sendReply(call, completion.reply(), 0, completion.reply().length);

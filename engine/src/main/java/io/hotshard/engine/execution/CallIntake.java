@@ -1,0 +1,96 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.engine.call.Caller;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.statistics.CallStatistics;
+import io.hotshard.engine.transaction.Transaction;
+import io.hotshard.protocol.CallFrame;
+import java.util.List;
+
+/** Decodes the new calls of clients in groups, prefetches what they will access, and passes each to {@link CallAdmission}. */
+final class CallIntake {
+    private final CallDecoder decoder;
+    private final Requests requests;
+    private final CallPrefetcher prefetcher;
+    private final CallAdmission admission;
+    private final Transaction transaction;
+    private final CallStatistics statistics;
+    private final LookaheadDecoder lookaheadDecoder;
+    private final DecodedCalls decodedCalls = new DecodedCalls();
+    private Catalog catalog;
+
+    CallIntake(
+            EngineContext context,
+            CallDecoder decoder,
+            Requests requests,
+            CallPrefetcher prefetcher,
+            CallAdmission admission,
+            Transaction transaction,
+            CallStatistics statistics) {
+        this.decoder = decoder;
+        this.requests = requests;
+        this.prefetcher = prefetcher;
+        this.admission = admission;
+        this.transaction = transaction;
+        this.statistics = statistics;
+        this.lookaheadDecoder = new LookaheadDecoder(context.decoderThread(), context.clock());
+        this.catalog = context.catalog();
+    }
+
+    void updateCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+    }
+
+    void endSlice() {
+        decodedCalls.releaseFreeSlots();
+        lookaheadDecoder.removeFinishedFrames();
+    }
+
+    void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        lookaheadDecoder.offerFrame(catalog, connection, frame, arrivalNs);
+    }
+
+    void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        ClientCall call = lookaheadDecoder.findCall(catalog, connection, frame, arrivalNs);
+        if (call == null) {
+            if (frame.getFunctionId() == CallFrame.PROGRESS_FUNCTION_ID) {
+                admission.answerProgressQuery(new Caller(connection, frame.getCallId()), frame.getPartitionHash());
+                return;
+            }
+            call = decodedCalls.getReusableCall();
+            if (!decoder.decodeCall(call, catalog, connection, frame, arrivalNs)) {
+                return;
+            }
+        }
+        requests.hashRequest(call);
+        decodedCalls.addCall(call);
+    }
+
+    void prefetchDecodedCalls(AccessPredictor predictor) {
+        prefetcher.prefetchNewCalls(decodedCalls, predictor);
+    }
+
+    int countDecodedCalls() {
+        return decodedCalls.getCallCount();
+    }
+
+    List<ClientCall> listDecodedCalls() {
+        return decodedCalls.listCalls();
+    }
+
+    void startDecodedCall() {
+        ClientCall call = decodedCalls.takeCall();
+        call.startNs = statistics.getTimeNs();
+        if (call.isValid() && call.catalog == catalog) {
+            statistics.sampleCall(call.function, call.partitionHash);
+        }
+        admission.startCall(call);
+        if (!transaction.getLendableAccesses().isEmpty()) {
+            prefetcher.recordLendableAccess();
+        }
+    }
+}

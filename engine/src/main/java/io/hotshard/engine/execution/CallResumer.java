@@ -1,0 +1,137 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.engine.call.Call;
+import io.hotshard.engine.call.CallState;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.DueCall;
+import io.hotshard.engine.call.ExportCall;
+import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.RowWaiters;
+import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.scheduling.Scheduler;
+import java.util.List;
+
+/** Continues the calls whose rows have arrived, and starts the scheduled calls that share their queue. */
+final class CallResumer {
+    /** Further due calls stay in their rows, since commits can be slower than the pace. */
+    private static final int MAX_QUEUED_DUE_CALLS = 1024;
+
+    private final Loans loans;
+    private final Ownership ownership;
+    private final ParkedCalls parkedCalls;
+    private final CallPrefetcher prefetcher;
+    private final CallAdmission admission;
+    private final ClientCallParker parker;
+    private final Scheduler scheduler;
+    private final DueCallExecutor dueCalls;
+    private final ExportExecutor exports;
+    private final RowWaiters waiters;
+    private int queuedDueCallCount;
+
+    CallResumer(
+            Loans loans,
+            Ownership ownership,
+            ParkedCalls parkedCalls,
+            CallPrefetcher prefetcher,
+            CallAdmission admission,
+            ClientCallParker parker,
+            Scheduler scheduler,
+            DueCallExecutor dueCalls,
+            ExportExecutor exports) {
+        this.loans = loans;
+        this.ownership = ownership;
+        this.parkedCalls = parkedCalls;
+        this.prefetcher = prefetcher;
+        this.admission = admission;
+        this.parker = parker;
+        this.scheduler = scheduler;
+        this.dueCalls = dueCalls;
+        this.exports = exports;
+        this.waiters = loans.getWaiters();
+    }
+
+    boolean hasAwakenedCalls() {
+        return waiters.getAwakenedCallCount() > 0;
+    }
+
+    boolean canQueueDueCalls() {
+        return queuedDueCallCount < MAX_QUEUED_DUE_CALLS && parkedCalls.hasCapacityForDueCalls();
+    }
+
+    void queueDueCalls(int maxCallCount) {
+        List<DueCall> calls = scheduler.takeDueCalls(maxCallCount, ownership::isServed);
+        queuedDueCallCount += calls.size();
+        calls.forEach(waiters::wakeCall);
+    }
+
+    /**
+     * Prefetches the next callCount awakened calls. It also groups them by function, since the code of two functions
+     * exceeds the instruction cache.
+     */
+    void prepareAwakenedCalls(int callCount) {
+        if (waiters.getAwakenedCallCount() == 0) {
+            return;
+        }
+        prefetcher.prefetchAwakenedCalls(waiters, callCount);
+        if (waiters.getAwakenedCall(0) instanceof ClientCall first) {
+            waiters.partitionAwakenedCalls(
+                    callCount, waiter -> waiter instanceof ClientCall call && call.function == first.function);
+        }
+    }
+
+    void resumeNextCall(Catalog catalog, long nowNs) {
+        Call call = (Call) waiters.takeAwakenedCall();
+        if (call instanceof ClientCall clientCall) {
+            resumeClientCall(clientCall, nowNs);
+        } else if (call instanceof DueCall dueCall) {
+            resumeDueCall(dueCall, catalog);
+        } else if (tryEndWait(call)) {
+            exports.resumeCall((ExportCall) call);
+        }
+    }
+
+    private void resumeClientCall(ClientCall call, long nowNs) {
+        if (admission.readmitIfStale(call)) {
+            return;
+        }
+        if (call.isAbandoned(nowNs) && loans.needsLoan(call)) {
+            // Its further loans would delay the calls behind it, although nobody waits for its result.
+            parker.refuseCall(call, "the call timed out while it waited for rows of other shards");
+        } else if (tryAcquireRows(call)) {
+            admission.continueCall(call);
+        }
+    }
+
+    private void resumeDueCall(DueCall call, Catalog catalog) {
+        if (call.getState() == CallState.QUEUED) {
+            queuedDueCallCount--;
+            call.ownershipEpoch = ownership.getEpoch();
+            call.transitionTo(CallState.RUNNING);
+        } else if (!tryEndWait(call)) {
+            return;
+        }
+        scheduler.executePaced(call, due -> dueCalls.executeCall(due, catalog));
+    }
+
+    /** Returns true if a woken call without a request ID should execute, and otherwise continues its wait. */
+    private boolean tryEndWait(Call call) {
+        if (call.ownershipEpoch == ownership.getEpoch()) {
+            return tryAcquireRows(call);
+        }
+        // A range has moved meanwhile, so the call's claims on rows may be void.
+        parkedCalls.removeCall(call);
+        call.ownershipEpoch = ownership.getEpoch();
+        call.transitionTo(CallState.RESUMED);
+        return true;
+    }
+
+    private boolean tryAcquireRows(Call call) {
+        if (!loans.acquireRows(call)) {
+            return false;
+        }
+        call.transitionTo(
+                call.getState() == CallState.AWAITING_LOCK ? CallState.RESUMED_AFTER_LOCK : CallState.RESUMED);
+        return true;
+    }
+}
