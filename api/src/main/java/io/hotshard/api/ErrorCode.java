@@ -13,7 +13,9 @@ public enum ErrorCode {
     OVERLOADED,
     UNAVAILABLE,
     TIMEOUT,
-    FUNCTION_FAILED;
+    FUNCTION_FAILED,
+    /** A cancellation is the request's result, so it has had no effect and never will. */
+    REQUEST_CANCELLED;
 
     /** Returns whether a retry with the same request ID can produce a result. */
     public boolean isRetryable() {

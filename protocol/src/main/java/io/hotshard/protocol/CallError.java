@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param directoryVersion the sender's version if the call went to the wrong shard or node, else 0
  * @param redirect if the sender leads but does not serve the partition: a range around it, with the shard to ask next,
  *     or with NO_SHARD if the range has yet to arrive
+ * @param isFinal whether the error is the request's result, so that outcome describes all attempts
  */
 public record CallError(
         ErrorCode code,
@@ -24,9 +25,14 @@ public record CallError(
         int retryDelayMs,
         int leaderNodeId,
         long directoryVersion,
-        @Nullable ShardRange redirect) {
+        @Nullable ShardRange redirect,
+        boolean isFinal) {
+    /** A bit of the outcome's byte. Only replies have it, and no stored result. */
+    private static final int FINAL_FLAG = 0x40;
+
+    private static final int REPLY_OUTCOME_OFFSET = 2;
+
     private static final ErrorCode[] CODES = ErrorCode.values();
-    private static final Outcome[] OUTCOMES = Outcome.values();
 
     public CallError(ErrorCode code, Outcome outcome, String message) {
         this(code, outcome, message, 0, Frames.NO_NODE, 0);
@@ -42,13 +48,36 @@ public record CallError(
         this(code, outcome, message, retryDelayMs, leaderNodeId, directoryVersion, null);
     }
 
+    public CallError(
+            ErrorCode code,
+            Outcome outcome,
+            String message,
+            int retryDelayMs,
+            int leaderNodeId,
+            long directoryVersion,
+            @Nullable ShardRange redirect) {
+        this(code, outcome, message, retryDelayMs, leaderNodeId, directoryVersion, redirect, false);
+    }
+
+    /** Sets isFinal in the reply that starts at offset, if it is an error. */
+    public static void markReplyFinal(byte[] reply, int offset) {
+        if (reply[offset] == ReplyFrame.ERROR) {
+            reply[offset + REPLY_OUTCOME_OFFSET] |= FINAL_FLAG;
+        }
+    }
+
+    /** Returns whether the reply that starts at offset is the error REQUEST_CANCELLED. */
+    public static boolean isCancellationReply(byte[] reply, int offset) {
+        return reply[offset] == ReplyFrame.ERROR && CODES[reply[offset + 1]] == ErrorCode.REQUEST_CANCELLED;
+    }
+
     public CallError withLeaderNodeId(int nodeId) {
-        return new CallError(code, outcome, message, retryDelayMs, nodeId, directoryVersion, redirect);
+        return new CallError(code, outcome, message, retryDelayMs, nodeId, directoryVersion, redirect, isFinal);
     }
 
     public void encode(ByteWriter writer) {
         writer.writeByte(code.ordinal());
-        writer.writeByte(outcome.ordinal());
+        writer.writeByte(outcome.ordinal() | (isFinal ? FINAL_FLAG : 0));
         writer.writeString(message);
         writer.writeVarLong(retryDelayMs);
         writer.writeVarLong(leaderNodeId + 1L);
@@ -68,13 +97,16 @@ public record CallError(
     }
 
     public static CallError decode(ByteReader reader) {
+        ErrorCode code = reader.readEnum(CODES);
+        int outcomeByte = reader.readByte();
         return new CallError(
-                reader.readEnum(CODES),
-                reader.readEnum(OUTCOMES),
+                code,
+                (outcomeByte & ~FINAL_FLAG) == 0 ? Outcome.NOT_APPLIED : Outcome.UNKNOWN,
                 reader.readString(),
                 reader.readVarInt(),
                 reader.readVarInt() - 1,
                 reader.readVarLong(),
-                reader.readBoolean() ? ShardRange.decode(reader) : null);
+                reader.readBoolean() ? ShardRange.decode(reader) : null,
+                (outcomeByte & FINAL_FLAG) != 0);
     }
 }

@@ -9,6 +9,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.CounterApplication.Command;
@@ -41,7 +42,16 @@ final class DirectCall implements ClientConnection {
         return sendTo(host, CallFrame.ANY_VERSION);
     }
 
+    /** Sends a cancellation of this call's request to host. */
+    DirectCall sendCancellationTo(ReplicaHost host) {
+        return sendTo(host, CallFrame.ANY_VERSION, CallFlags.CANCEL);
+    }
+
     DirectCall sendTo(ReplicaHost host, long maxCatalogVersion) {
+        return sendTo(host, maxCatalogVersion, CallFlags.NONE);
+    }
+
+    private DirectCall sendTo(ReplicaHost host, long maxCatalogVersion, int flags) {
         DirectCall attempt = new DirectCall(cluster, function, command, requestId);
         ByteWriter arguments = new ByteWriter();
         function.getArgumentCodec().encode(command, arguments);
@@ -57,7 +67,7 @@ final class DirectCall implements ClientConnection {
                 arguments.toByteArray(),
                 maxCatalogVersion,
                 List.of(),
-                0);
+                flags);
         host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
         return attempt;
     }

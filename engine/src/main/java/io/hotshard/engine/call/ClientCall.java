@@ -134,6 +134,9 @@ public final class ClientCall extends FunctionCall {
     /** Makes retry get this call's reply. The request may then execute whenever one of the two attempts could. */
     public void addRetry(ClientCall retry) {
         retries.add(retry.getCaller());
+        if (retry.isCancellation()) {
+            flags |= CallFlags.CANCEL;
+        }
         abandonedNs = Math.max(abandonedNs, retry.abandonedNs);
         maxCatalogVersion = Math.max(maxCatalogVersion, retry.maxCatalogVersion);
     }
@@ -173,6 +176,13 @@ public final class ClientCall extends FunctionCall {
 
     public boolean isLookup() {
         return arguments instanceof InvalidCall invalid && invalid.isLookup();
+    }
+
+    /** Returns whether the call stores a cancellation if its request has no result. */
+    public boolean isCancellation() {
+        return (flags & CallFlags.CANCEL) != 0
+                && !function.isReadOnly()
+                && !(arguments instanceof InvalidCall invalid && !invalid.canCancel());
     }
 
     public boolean isValid() {

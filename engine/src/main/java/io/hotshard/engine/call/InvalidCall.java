@@ -35,6 +35,11 @@ public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, S
         return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE || code == ErrorCode.FUNCTION_FAILED;
     }
 
+    /** Returns whether the caller may cancel the request, and partitionHash is the only home in which it can execute. */
+    public boolean canCancel() {
+        return isFinal();
+    }
+
     public CallError createError() {
         return new CallError(code, outcome, message);
     }

@@ -141,8 +141,28 @@ final class CallAdmission {
         }
         if (!homes.isServed(call.partitionHash)) {
             requests.failCall(call, createRedirect(call.partitionHash));
+        } else if (call.isCancellation()) {
+            admitCancellation(call);
         } else if (call.function.isReadOnly() || requests.admitCall(call)) {
             continueWithoutLocalResult(call);
+        }
+    }
+
+    /**
+     * Lets cancellation overtake a parked attempt, whose rows may never arrive. That attempt's callers start again behind it, so
+     * they get their replies in its batch, or continue if it is refused. {@link CallResumer} releases the attempt's rows.
+     */
+    private void admitCancellation(ClientCall cancellation) {
+        ClientCall parkedAttempt = requests.findParkedAttempt(cancellation);
+        if (parkedAttempt != null) {
+            requests.withdrawCall(parkedAttempt);
+        }
+        if (requests.admitCall(cancellation)) {
+            continueWithoutLocalResult(cancellation);
+        }
+        if (parkedAttempt != null) {
+            restartCallers(parkedAttempt);
+            parkedAttempt.abandonedNs = Long.MIN_VALUE;
         }
     }
 
@@ -164,6 +184,10 @@ final class CallAdmission {
     private void restartCall(ClientCall call) {
         parkedCalls.removeCall(call);
         requests.withdrawCall(call);
+        restartCallers(call);
+    }
+
+    private void restartCallers(ClientCall call) {
         for (Caller caller : call.getCallers()) {
             ClientCall newCall = new ClientCall();
             if (decoder.decodeCall(newCall, catalog, caller.connection(), call.createFrame(caller), call.arrivalNs)) {

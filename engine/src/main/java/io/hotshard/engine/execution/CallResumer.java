@@ -92,6 +92,11 @@ final class CallResumer {
     }
 
     private void resumeClientCall(ClientCall call, long nowNs) {
+        if (call.getState() == CallState.ENDED_AFTER_WAIT) {
+            // A cancellation ended the call during its wait, when its rows could not be released.
+            parkedCalls.removeCall(call);
+            return;
+        }
         if (admission.readmitIfStale(call)) {
             return;
         }

@@ -69,6 +69,10 @@ final class ClientCallRunner {
      * decode as they did before it waited.
      */
     boolean tryExecuteCall(ClientCall call) {
+        if (call.isCancellation()) {
+            storeCancellation(call);
+            return true;
+        }
         if (call.arguments instanceof InvalidCall invalidCall) {
             refuseInvalidCall(call, invalidCall);
             return true;
@@ -131,6 +135,15 @@ final class ClientCallRunner {
         }
         writeApplier.applyWrites();
         return true;
+    }
+
+    private void storeCancellation(ClientCall call) {
+        if (logRefusal != null) {
+            parker.refuseCall(call, logRefusal);
+            return;
+        }
+        Requests.startResult(result, homes.getResultEpoch(call.partitionHash), call.fingerprint);
+        requests.storeCancellation(call, result);
     }
 
     private void refuseInvalidCall(ClientCall call, InvalidCall invalidCall) {

@@ -42,6 +42,8 @@ public final class Requests {
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int RETRY_DELAY_MS = 20;
     private static final int CLOCK_RETRY_DELAY_MS = 250;
+    private static final CallError CANCELLATION =
+            new CallError(ErrorCode.REQUEST_CANCELLED, Outcome.NOT_APPLIED, "the request was cancelled");
 
     private final EngineContext context;
     private final ResultStore results;
@@ -183,7 +185,20 @@ public final class Requests {
                             0,
                             result.getLength());
         }
+        CallError.markReplyFinal(result.getArray(), HEADER_BYTES);
         sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
+    }
+
+    /** Makes REQUEST_CANCELLED the request's result. The parameter result holds the header of {@link #startResult}. */
+    public void storeCancellation(ClientCall call, ByteWriter result) {
+        result.writeBytes(CANCELLATION.encodeReply());
+        completeCall(call, result);
+    }
+
+    /** Returns the attempt of call's request that waits for rows or for the partition lock, or null. */
+    public @Nullable ClientCall findParkedAttempt(ClientCall call) {
+        ClientCall attempt = waitingCalls.findAttempt(call);
+        return attempt != null && attempt.isParked() ? attempt : null;
     }
 
     /** Sends the reply in result, and does not store it. */
@@ -286,11 +301,14 @@ public final class Requests {
         boolean isWide = ((long) result[NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
         long fingerprint = isWide ? reader.readLong() : reader.readInt();
         long mask = isWide ? -1 : Integer.toUnsignedLong(-1);
-        boolean isEqual = ((fingerprint ^ call.fingerprint) & mask) == 0;
+        // A cancellation applies to the ID, whatever encoding of the arguments an attempt has.
+        boolean isEqual = ((fingerprint ^ call.fingerprint) & mask) == 0
+                || CallError.isCancellationReply(result, reader.getPosition());
         CallError constructorError = isEqual ? null : findTransientConstructorError(call);
         if (constructorError != null) {
             failCall(call, constructorError);
         } else if (isEqual || ((fingerprint ^ computeConstructedFingerprint(call)) & mask) == 0) {
+            CallError.markReplyFinal(result, reader.getPosition());
             sendReply(call, result, reader.getPosition(), reader.getRemainingBytes());
         } else {
             String message = "the request ID was used with another function or other arguments";

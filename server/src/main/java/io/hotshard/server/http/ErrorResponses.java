@@ -28,7 +28,7 @@ final class ErrorResponses {
             case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
             case UNKNOWN_FUNCTION -> HttpResponseStatus.NOT_FOUND;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-            case REQUEST_ID_CONFLICT -> HttpResponseStatus.CONFLICT;
+            case REQUEST_ID_CONFLICT, REQUEST_CANCELLED -> HttpResponseStatus.CONFLICT;
             case REQUEST_EXPIRED -> HttpResponseStatus.GONE;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
