@@ -15,7 +15,11 @@ public enum ErrorCode {
     TIMEOUT,
     FUNCTION_FAILED,
     /** A cancellation is the request's result, so it has had no effect and never will. */
-    REQUEST_CANCELLED;
+    REQUEST_CANCELLED,
+    /** The shard lacks a commit that this client has seen. Its calls there fail until an operator restores or gives up that commit. */
+    COMMIT_MISSING,
+    /** An operator has given up a commit that this client has seen. Its later calls proceed without that commit. */
+    COMMIT_LOST;
 
     /** Returns whether a retry with the same request ID can produce a result. */
     public boolean isRetryable() {

@@ -6,7 +6,9 @@ import io.hotshard.api.Outcome;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.IncompleteCalls;
+import io.hotshard.client.core.LatestPositions;
 import io.hotshard.client.core.PendingCall;
+import io.hotshard.client.core.SeenPositions;
 import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.SystemClock;
 import io.netty.channel.EventLoop;
@@ -57,6 +59,9 @@ final class CoreDriver {
     /** An event loop that is shut down cancels the timer. */
     private final FutureListener<Object> terminationListener = future -> failRemainingCalls();
 
+    /** Outlives the replacement of the core. */
+    private final SeenPositions positions;
+
     private final Runnable pollTask = this::pollCore;
     private final Runnable timerTask = this::handleTimer;
     /** Calls in the event loop's task queue, which has no bound of its own. */
@@ -80,7 +85,8 @@ final class CoreDriver {
                 cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address)),
                 token,
                 options,
-                eventLoop);
+                eventLoop,
+                new LatestPositions());
     }
 
     /** Contacts seedAddresses instead of the nodes of cluster. */
@@ -89,10 +95,12 @@ final class CoreDriver {
             Map<Integer, String> seedAddresses,
             String token,
             ClientOptions options,
-            EventLoop eventLoop) {
+            EventLoop eventLoop,
+            SeenPositions positions) {
         SslContext tlsContext =
                 cluster.caCertificate() == null ? null : ClientTls.createContext(cluster.caCertificate());
         this.eventLoop = eventLoop;
+        this.positions = positions;
         this.maxHandOffCount = options.maxPendingCalls();
         this.connector = new NettyConnector(eventLoop, tlsContext, this::requestPoll, this::handleFailure);
         this.coreFactory = addresses -> new ClientCore(
@@ -108,7 +116,12 @@ final class CoreDriver {
         eventLoop.terminationFuture().addListener(terminationListener);
     }
 
+    SeenPositions getSeenPositions() {
+        return positions;
+    }
+
     void submitCall(PendingCall<?> call, long timeoutNs) {
+        call.bindPositions(positions);
         if (eventLoop.inEventLoop()) {
             submitOnLoop(call, timeoutNs);
         } else if (handOffCount.incrementAndGet() > maxHandOffCount) {

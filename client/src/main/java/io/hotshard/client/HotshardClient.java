@@ -15,6 +15,7 @@ import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.FunctionCall;
+import io.hotshard.client.core.SeenPositions;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
@@ -128,9 +129,17 @@ public final class HotshardClient implements AutoCloseable {
 
     /** Starts a call for a proxy, which gets the result in its binary form. */
     public CompletableFuture<byte[]> forwardCall(EncodedCall call, @Nullable RequestId requestId) {
+        return forwardCall(call, requestId, SeenPositions.NONE);
+    }
+
+    /** Does the same for a caller that has seen positions. This client's own positions do not apply. */
+    public CompletableFuture<byte[]> forwardCall(
+            EncodedCall call, @Nullable RequestId requestId, SeenPositions positions) {
         CompletableFuture<byte[]> future = new CompletableFuture<>();
         Decoder<byte[]> copier = reader -> reader.readBytes(reader.getRemainingBytes());
-        driver.submitCall(new FunctionCall<>(call, copier, requestId, new FutureCallback<>(future)), defaultTimeoutNs);
+        FunctionCall<byte[]> forwardedCall = new FunctionCall<>(call, copier, requestId, new FutureCallback<>(future));
+        forwardedCall.bindPositions(positions);
+        driver.submitCall(forwardedCall, defaultTimeoutNs);
         return future;
     }
 
@@ -183,8 +192,13 @@ public final class HotshardClient implements AutoCloseable {
                     ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export needs adminToken in the cluster file");
         }
         Map<Integer, String> seedAddresses = Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses));
-        CoreDriver adminDriver =
-                new CoreDriver(cluster, seedAddresses, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
+        CoreDriver adminDriver = new CoreDriver(
+                cluster,
+                seedAddresses,
+                cluster.adminToken(),
+                ClientOptions.DEFAULT,
+                eventLoop,
+                driver.getSeenPositions());
         exportDrivers.add(adminDriver);
         try {
             // Either close() finds adminDriver, or this test finds closed.

@@ -12,6 +12,7 @@ import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.engine.history.ClientPositionCheck;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.history.WitnessCheck;
 import io.hotshard.engine.history.WitnessReply;
@@ -71,6 +72,7 @@ final class Leader {
     private final CommitPipeline pipeline;
     private final Histories histories;
     private final WitnessCheck witnessCheck;
+    private final ClientPositionCheck clientPositions;
     private final Supplier<Directory> directory;
     private final ShardLinks links;
     private final Ownership ownership;
@@ -137,6 +139,8 @@ final class Leader {
                 replica.getTimelineId(),
                 clock.getMonotonicNs());
         this.witnessCheck = histories.getWitnessCheck();
+        this.clientPositions = histories.getClientPositionCheck();
+        pipeline.setCommitListener(() -> queue.setPosition(histories.getCommittedPosition()));
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories, context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
         this.loans = new Loans(context, ownership, links, pipeline, metadata);
@@ -258,7 +262,10 @@ final class Leader {
     }
 
     void startExport(ClientConnection connection, ExportFrame frame) {
-        executor.queueExport(connection, frame, clock.getMonotonicNs());
+        long nowNs = clock.getMonotonicNs();
+        if (clientPositions.admitCall(connection, frame.callId(), frame.seenPosition(), nowNs)) {
+            executor.queueExport(connection, frame, nowNs);
+        }
     }
 
     /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */
@@ -422,7 +429,9 @@ final class Leader {
     }
 
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        executor.decodeCall(connection, frame, arrivalNs);
+        if (clientPositions.admitCall(connection, frame, arrivalNs)) {
+            executor.decodeCall(connection, frame, arrivalNs);
+        }
         groupArgumentBytes += frame.getArgumentLength();
         return canExtendGroup();
     }

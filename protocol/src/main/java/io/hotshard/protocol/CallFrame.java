@@ -3,19 +3,22 @@ package io.hotshard.protocol;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 clientCount:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4
+ * header priority:1 timeoutMs:4 clientCount:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4 runCount:4
  * { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
+ * {@link PositionRuns}
  * </pre>
  *
  * The shard refuses calls that have been queued for timeoutMs. callId is unique among the connection's unanswered
@@ -77,6 +80,7 @@ public final class CallFrame {
     private static final int TIMEOUT_OFFSET = Frames.HEADER_BYTES + 1;
     private static final int CLIENT_COUNT_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
     private static final int SEQUENCE_OFFSET = CLIENT_COUNT_OFFSET + Integer.BYTES;
+    static final int RUN_COUNT_OFFSET = SEQUENCE_OFFSET + 3 * Integer.BYTES + Long.BYTES;
     private static final int PROBE_BYTES = encodeProbe(0).length;
     private static final Priority[] PRIORITIES = Priority.values();
 
@@ -87,7 +91,8 @@ public final class CallFrame {
     private final long sendTimeNs;
     private final int backlogCallCount;
     private final int refusedCallCount;
-    /** The offset of each call, and then the frame's length. Further elements are unused. */
+    private final int callsEndOffset;
+    /** The offset of each call, and then callsEndOffset. Further elements are unused. */
     private final int[] callOffsets;
 
     private final char[] partitionTags;
@@ -95,6 +100,10 @@ public final class CallFrame {
     private int callIndex = -1;
     private int callOffset;
     private int nextCallOffset;
+    /** The first position run that does not end before the current call, or an earlier one. */
+    private int runOffset;
+
+    private @Nullable HistoryPosition runPosition;
 
     /** Indexes the calls, so that another thread can skip over them without loading them. A malformed frame throws. */
     public CallFrame(byte[] frame) {
@@ -107,18 +116,25 @@ public final class CallFrame {
         sendTimeNs = reader.readLong();
         backlogCallCount = reader.readInt();
         refusedCallCount = reader.readInt();
+        int runCount = reader.readInt();
+        if (runCount < 0 || runCount > reader.getRemainingBytes() / PositionRuns.RUN_BYTES) {
+            throw new MalformedDataException(
+                    "runCount=" + runCount + " does not fit a frame of length=" + frame.length);
+        }
+        callsEndOffset = frame.length - runCount * PositionRuns.RUN_BYTES;
+        runOffset = callsEndOffset;
         nextCallOffset = reader.getPosition();
 
-        char[] tags = new char[reader.getRemainingBytes() / MIN_CALL_BYTES];
+        char[] tags = new char[(callsEndOffset - nextCallOffset) / MIN_CALL_BYTES];
         callOffsets = new int[tags.length + 1];
         int callCount = 0;
-        for (int offset = nextCallOffset; offset < frame.length; callCount++) {
+        for (int offset = nextCallOffset; offset < callsEndOffset; callCount++) {
             int endOffset = findCallEnd(offset);
             callOffsets[callCount] = offset;
             tags[callCount] = (char) (long) LONG.get(frame, offset);
             offset = endOffset;
         }
-        callOffsets[callCount] = frame.length;
+        callOffsets[callCount] = callsEndOffset;
         partitionTags = callCount == tags.length ? tags : Arrays.copyOf(tags, callCount);
     }
 
@@ -132,6 +148,8 @@ public final class CallFrame {
         sendTimeNs = original.sendTimeNs;
         backlogCallCount = original.backlogCallCount;
         refusedCallCount = original.refusedCallCount;
+        callsEndOffset = original.callsEndOffset;
+        runOffset = callsEndOffset;
         callOffsets = original.callOffsets;
         partitionTags = original.partitionTags;
         callIndex = firstCallIndex - 1;
@@ -145,6 +163,7 @@ public final class CallFrame {
         writer.writeInt(0);
         writer.writeInt(0);
         writer.writeLong(0);
+        writer.writeInt(0);
         writer.writeInt(0);
         writer.writeInt(0);
     }
@@ -243,6 +262,9 @@ public final class CallFrame {
             return false;
         }
         CallFrame calls = new CallFrame(frame);
+        if (!calls.hasNextCall()) {
+            return false;
+        }
         calls.readNextCall();
         return calls.getFunctionId() == PROBE_FUNCTION_ID;
     }
@@ -261,7 +283,7 @@ public final class CallFrame {
     }
 
     public boolean hasNextCall() {
-        return nextCallOffset < frame.length;
+        return nextCallOffset < callsEndOffset;
     }
 
     public int getCallCount() {
@@ -269,7 +291,7 @@ public final class CallFrame {
     }
 
     public int getUnreadBytes() {
-        return frame.length - nextCallOffset;
+        return callsEndOffset - nextCallOffset;
     }
 
     /** Returns the index of the current call, or -1 before the first. */
@@ -284,8 +306,8 @@ public final class CallFrame {
 
     private int findCallEnd(int offset) {
         int argumentOffset = offset + MIN_CALL_BYTES;
-        int length = argumentOffset <= frame.length ? frame[argumentOffset - 1] : -1;
-        if (length >= 0 && length <= frame.length - argumentOffset) {
+        int length = argumentOffset <= callsEndOffset ? frame[argumentOffset - 1] : -1;
+        if (length >= 0 && length <= callsEndOffset - argumentOffset) {
             return argumentOffset + length;
         }
         ByteReader reader = createLengthReader(offset);
@@ -295,7 +317,7 @@ public final class CallFrame {
 
     /** Only a call with long arguments or a malformed one needs this. */
     private ByteReader createLengthReader(int offset) {
-        ByteReader reader = new ByteReader(frame, offset, frame.length - offset);
+        ByteReader reader = new ByteReader(frame, offset, callsEndOffset - offset);
         reader.skipBytes(LENGTH_OFFSET);
         return reader;
     }
@@ -331,6 +353,34 @@ public final class CallFrame {
 
     public long getSendTimeNs() {
         return sendTimeNs;
+    }
+
+    /** Returns the latest position that the current call's caller has seen. */
+    public HistoryPosition getSeenPosition() {
+        if (!findRun()) {
+            return HistoryPosition.NONE;
+        }
+        if (runPosition == null) {
+            runPosition = HistoryPosition.decodeFixed(
+                    new ByteReader(frame, runOffset + Integer.BYTES, HistoryPosition.FIXED_BYTES));
+        }
+        return runPosition;
+    }
+
+    /** Returns false if that position is absent or in the term of position. It allocates nothing. */
+    public boolean hasSeenOtherTerm(HistoryPosition position) {
+        return findRun()
+                && ((long) LONG.get(frame, runOffset + Integer.BYTES) != position.term()
+                        || (int) INT.get(frame, runOffset + Integer.BYTES + Long.BYTES) != position.nonce());
+    }
+
+    /** Advances runOffset to the current call's run. Returns false if it has none. */
+    private boolean findRun() {
+        while (runOffset < frame.length && (int) INT.get(frame, runOffset) <= callIndex) {
+            runOffset += PositionRuns.RUN_BYTES;
+            runPosition = null;
+        }
+        return runOffset < frame.length;
     }
 
     public long getPartitionHash() {

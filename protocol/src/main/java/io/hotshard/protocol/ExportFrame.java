@@ -13,9 +13,16 @@ import io.hotshard.api.codec.ByteWriter;
  * hasNextPage:1 [ partitionHash:8 firstKey:8 secondKey:8 ]
  * </pre>
  */
-public record ExportFrame(int callId, int tableId, long partitionHash, long firstKey, long secondKey, long lastHash) {
+public record ExportFrame(
+        int callId,
+        int tableId,
+        long partitionHash,
+        long firstKey,
+        long secondKey,
+        long lastHash,
+        HistoryPosition seenPosition) {
     public ExportFrame withCallId(int newCallId) {
-        return new ExportFrame(newCallId, tableId, partitionHash, firstKey, secondKey, lastHash);
+        return new ExportFrame(newCallId, tableId, partitionHash, firstKey, secondKey, lastHash, seenPosition);
     }
 
     public byte[] encodeFrame(int shardId) {
@@ -27,6 +34,7 @@ public record ExportFrame(int callId, int tableId, long partitionHash, long firs
         writer.writeLong(firstKey);
         writer.writeLong(secondKey);
         writer.writeLong(lastHash);
+        seenPosition.encodeFixed(writer);
         return writer.toByteArray();
     }
 
@@ -38,6 +46,7 @@ public record ExportFrame(int callId, int tableId, long partitionHash, long firs
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
-                reader.readLong());
+                reader.readLong(),
+                HistoryPosition.decodeFixed(reader));
     }
 }

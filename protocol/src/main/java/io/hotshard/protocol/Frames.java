@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * little-endian 32-bit integer. In memory, a frame is a byte array without that length, immutable once sent.
  */
 public final class Frames {
-    public static final int PROTOCOL_VERSION = 3;
+    public static final int PROTOCOL_VERSION = 4;
     public static final int HEADER_BYTES = 5;
     /** The shardId of a frame that addresses the node. */
     public static final int NO_SHARD = -1;

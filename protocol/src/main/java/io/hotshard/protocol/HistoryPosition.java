@@ -14,6 +14,19 @@ public record HistoryPosition(long term, int nonce, long lastId) {
     /** The empty prefix. */
     public static final HistoryPosition NONE = new HistoryPosition(0, 0, 0);
 
+    static final int FIXED_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+    /** Reads {@code term:8 nonce:4 lastId:8}. */
+    static HistoryPosition decodeFixed(ByteReader reader) {
+        return new HistoryPosition(reader.readLong(), reader.readInt(), reader.readLong());
+    }
+
+    void encodeFixed(ByteWriter writer) {
+        writer.writeLong(term);
+        writer.writeInt(nonce);
+        writer.writeLong(lastId);
+    }
+
     public static HistoryPosition decode(ByteReader reader) {
         long term = reader.readVarLong();
         return term == 0 ? NONE : new HistoryPosition(term, reader.readInt(), reader.readVarLong());
@@ -29,6 +42,11 @@ public record HistoryPosition(long term, int nonce, long lastId) {
 
     public boolean isInSameTerm(HistoryPosition other) {
         return term == other.term && nonce == other.nonce;
+    }
+
+    /** Orders two positions of one history. It does not show that this position includes other. */
+    public boolean isAfter(HistoryPosition other) {
+        return term != other.term ? term > other.term : lastId > other.lastId;
     }
 
     public HistoryPosition withLastId(long newLastId) {

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Writes, and iterates over, a batch of replies from one shard, in any order.
  *
  * <pre>
- * header {@link StreamStatus} { callId:4 length:var reply }*
+ * header {@link StreamStatus} position:20 { callId:4 length:var reply }*
  * reply = RESULT:1 result | ERROR:1 {@link CallError}
  * </pre>
  *
- * A length of 0 repeats the previous reply, which must be an error.
+ * A length of 0 repeats the previous reply, which must be an error. position is a committed {@link HistoryPosition} that
+ * includes everything that the frame's results reflect, or NONE.
  */
 public final class ReplyFrame {
     public static final int RESULT = 0;
@@ -21,11 +22,13 @@ public final class ReplyFrame {
     /** A node never drops a reply of up to this size, since the error that would replace it saves little. */
     public static final int MAX_SMALL_REPLY_BYTES = 1024;
     /** The offset of the first reply. */
-    public static final int HEADER_BYTES = Frames.HEADER_BYTES + StreamStatus.ENCODED_BYTES;
+    public static final int HEADER_BYTES =
+            Frames.HEADER_BYTES + StreamStatus.ENCODED_BYTES + HistoryPosition.FIXED_BYTES;
 
     private final ByteReader reader;
     private final ByteReader body = new ByteReader();
     private final StreamStatus status;
+    private final HistoryPosition position;
     private int replyOffset;
     private int replyLength;
     private int callId;
@@ -34,6 +37,7 @@ public final class ReplyFrame {
     public ReplyFrame(byte[] frame) {
         reader = Frames.readBody(frame);
         status = StreamStatus.decode(reader);
+        position = HistoryPosition.decodeFixed(reader);
     }
 
     public static void writeHeader(ByteWriter writer, int shardId) {
@@ -41,8 +45,13 @@ public final class ReplyFrame {
     }
 
     public static void writeHeader(ByteWriter writer, int shardId, StreamStatus status) {
+        writeHeader(writer, shardId, status, HistoryPosition.NONE);
+    }
+
+    public static void writeHeader(ByteWriter writer, int shardId, StreamStatus status, HistoryPosition position) {
         Frames.writeHeader(writer, FrameType.REPLIES, shardId);
         status.encode(writer);
+        position.encodeFixed(writer);
     }
 
     public static void writeReply(ByteWriter writer, int callId, byte[] reply, int replyLength) {
@@ -77,6 +86,10 @@ public final class ReplyFrame {
 
     public StreamStatus getStatus() {
         return status;
+    }
+
+    public HistoryPosition getPosition() {
+        return position;
     }
 
     public boolean hasNextReply() {

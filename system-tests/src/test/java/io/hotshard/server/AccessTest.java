@@ -17,6 +17,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.admin.AdminPaths;
@@ -226,7 +227,14 @@ final class AccessTest {
     }
 
     private static byte[] createExport(int shardId, int tableId) {
-        return new ExportFrame(1, tableId, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE)
+        return new ExportFrame(
+                        1,
+                        tableId,
+                        Long.MIN_VALUE,
+                        Long.MIN_VALUE,
+                        Long.MIN_VALUE,
+                        Long.MAX_VALUE,
+                        HistoryPosition.NONE)
                 .encodeFrame(shardId);
     }
 

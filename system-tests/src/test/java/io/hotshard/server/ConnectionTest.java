@@ -15,6 +15,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
@@ -46,7 +47,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(longs = {1, 3})
 final class ConnectionTest {
     private static final byte[] EXPORT_FRAME = new ExportFrame(
-                    1, Tables.WALLETS.getId(), Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE)
+                    1,
+                    Tables.WALLETS.getId(),
+                    Long.MIN_VALUE,
+                    Long.MIN_VALUE,
+                    Long.MIN_VALUE,
+                    Long.MAX_VALUE,
+                    HistoryPosition.NONE)
             .encodeFrame(0);
     private static TestCluster cluster;
 

@@ -119,6 +119,11 @@ public final class Requests {
                         .forEach(Runnable::run));
     }
 
+    /** Makes every call like that of a new client, which cannot notice a loss of commits. */
+    void ignorePositions() {
+        clients.forEach(SimulatedClient::ignorePositions);
+    }
+
     void runAfterNextResult(Runnable action) {
         actionsAfterNextResult.add(action);
     }

@@ -8,6 +8,7 @@ import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.Connector;
 import io.hotshard.client.core.PendingCall;
+import io.hotshard.client.core.SeenPositions;
 import io.hotshard.protocol.Directory;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +51,10 @@ final class SimulatedClient implements Connector {
     void submitCall(PendingCall<?> call, long timeoutNs) {
         core.submitCall(call, timeoutNs);
         pollTimer.requestPoll();
+    }
+
+    void ignorePositions() {
+        core.setSeenPositions(SeenPositions.NONE);
     }
 
     @Override

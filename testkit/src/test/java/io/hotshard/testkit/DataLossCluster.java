@@ -48,6 +48,7 @@ final class DataLossCluster implements AutoCloseable {
 
     DataLossCluster(long seed, ClusterOptions options) {
         cluster = new SimulatedCluster(seed, new PaymentApplication(), options);
+        cluster.getRequests().ignorePositions();
         network = new ScriptedNetwork(cluster);
         cluster.getNetwork().setFrameFilter(network);
         cluster.waitUntilHealthy(TIMEOUT_MS);

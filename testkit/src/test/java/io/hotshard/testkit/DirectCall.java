@@ -11,6 +11,8 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.PositionRuns;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.Counts;
@@ -25,6 +27,8 @@ final class DirectCall implements ClientConnection {
     private final RequestId requestId;
     private @Nullable Result<Counts> result;
     private @Nullable CallError error;
+    private HistoryPosition replyPosition = HistoryPosition.NONE;
+    private HistoryPosition seenPosition = HistoryPosition.NONE;
 
     DirectCall(
             SimulatedCluster cluster,
@@ -68,8 +72,17 @@ final class DirectCall implements ClientConnection {
                 maxCatalogVersion,
                 List.of(),
                 flags);
+        PositionRuns positions = new PositionRuns();
+        positions.addCall(seenPosition);
+        positions.finishFrame(frame);
         host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
         return attempt;
+    }
+
+    /** Sends a new attempt with the position of this one's reply. */
+    DirectCall sendWithPositionTo(ReplicaHost host) {
+        seenPosition = replyPosition;
+        return sendTo(host);
     }
 
     /** Returns the same request, not yet sent, for another cluster. */
@@ -115,6 +128,7 @@ final class DirectCall implements ClientConnection {
         assertFalse(isAnswered(), function + " was answered twice");
         ReplyFrame replies = new ReplyFrame(frame);
         replies.readNextReply();
+        replyPosition = replies.getPosition();
         error = replies.getError();
         result = error == null ? function.getResultCodec().decode(replies.getBody()) : null;
     }

@@ -14,6 +14,7 @@ import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
@@ -42,7 +43,8 @@ final class ExportFlowControlTest {
         Exporter requestPages(int requestCount) {
             long hash = PARTITION.hashPartition(counter.partitionId());
             for (int callId = 0; callId < requestCount; callId++) {
-                byte[] frame = new ExportFrame(callId, COUNTERS.getId(), hash, 0, 0, hash).encodeFrame(OWNER);
+                byte[] frame = new ExportFrame(callId, COUNTERS.getId(), hash, 0, 0, hash, HistoryPosition.NONE)
+                        .encodeFrame(OWNER);
                 leader.deliverInput(replica -> replica.receiveClientFrame(this, frame));
             }
             return this;

@@ -47,6 +47,7 @@ final class RestorableCluster implements AutoCloseable {
                         spareNodeCount,
                         nodeCount);
         cluster = new SimulatedCluster(seed, new CounterApplication(), options);
+        cluster.getRequests().ignorePositions();
         cluster.waitUntilIdle(TIMEOUT_MS);
     }
 

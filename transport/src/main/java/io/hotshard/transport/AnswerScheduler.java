@@ -1,5 +1,7 @@
 package io.hotshard.transport;
 
+import io.hotshard.protocol.HistoryPosition;
+
 /**
  * Decides when each stream is answered. Replies leave as soon as they are released. An acknowledgement, a credit or a
  * refusal waits for the next commit, to share its packet, but no longer than MAX_ACK_DELAY_NS.
@@ -40,6 +42,7 @@ final class AnswerScheduler {
     private final StreamList streamsAwaitingDeadline = new StreamList();
     private final StreamList streamsAwaitingReply = new StreamList();
 
+    private HistoryPosition position = HistoryPosition.NONE;
     private long intervalNs;
     private boolean overloaded;
     private long highPriorityOverloadEndNs = Long.MIN_VALUE;
@@ -63,6 +66,12 @@ final class AnswerScheduler {
     void setStreamCount(int streamCount) {
         fullAnswerBytes = Math.min(FULL_ANSWER_BYTES, MAX_TOTAL_DELAYED_BYTES / Math.max(1, streamCount));
         maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES / Math.max(1, streamCount);
+    }
+
+    void setPosition(HistoryPosition value) {
+        if (value.isInSameTerm(position) ? value.isAfter(position) : !value.equals(HistoryPosition.NONE)) {
+            position = value;
+        }
     }
 
     void setOverloaded(boolean value) {
@@ -183,6 +192,7 @@ final class AnswerScheduler {
                         intervalNs,
                         serviceTimer.getServiceDurationNs(nowNs),
                         nowNs),
+                position,
                 maxRetainedBytes);
     }
 }

@@ -8,6 +8,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayDeque;
@@ -214,14 +215,14 @@ final class InboundStream<C extends StreamConnection> {
     }
 
     /** Keeps an array of at most maxRetainedBytes for the next answer. */
-    void sendAnswer(int shardId, StreamStatus status, int maxRetainedBytes) {
+    void sendAnswer(int shardId, StreamStatus status, HistoryPosition position, int maxRetainedBytes) {
         int minCredit = Math.min(status.highCredit(), status.normalCredit());
         maxUnawaitedCallCount =
                 status.busy() || status.overloaded() ? 0 : Math.min(MAX_UNAWAITED_CALL_COUNT, minCredit / 2);
         while (!fullFrames.isEmpty()) {
-            connection.sendFrame(takeFrame(fullFrames.removeFirst(), shardId, status));
+            connection.sendFrame(takeFrame(fullFrames.removeFirst(), shardId, status, position));
         }
-        byte[] frame = takeFrame(replies, shardId, status);
+        byte[] frame = takeFrame(replies, shardId, status, position);
         if (replies.getArray().length
                 > Math.min(maxRetainedBytes, Math.max(MAX_UNDERUSED_ARRAY_BYTES, 4 * frame.length))) {
             replies = createAnswer();
@@ -234,10 +235,10 @@ final class InboundStream<C extends StreamConnection> {
     }
 
     /** Leaves only the header in answer. */
-    private static byte[] takeFrame(ByteWriter answer, int shardId, StreamStatus status) {
+    private static byte[] takeFrame(ByteWriter answer, int shardId, StreamStatus status, HistoryPosition position) {
         int length = answer.getLength();
         answer.clear();
-        ReplyFrame.writeHeader(answer, shardId, status);
+        ReplyFrame.writeHeader(answer, shardId, status, position);
         return Arrays.copyOf(answer.getArray(), length);
     }
 

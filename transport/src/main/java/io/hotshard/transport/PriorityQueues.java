@@ -3,6 +3,7 @@ package io.hotshard.transport;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.PositionRuns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,8 @@ final class PriorityQueues<C extends StreamConnection> {
     private static final int MAX_UNSPLIT_CALLS = 256;
 
     private record HotQueue<C extends StreamConnection>(int slot, FairQueue<C> queue) {}
+
+    private record FramePart(ByteWriter frame, PositionRuns positions) {}
 
     private final QueueTotals totals;
     private final FairQueue<C> sharedQueue;
@@ -131,19 +134,22 @@ final class PriorityQueues<C extends StreamConnection> {
 
     private void offerSplitFrame(QueuedFrame<C> frame) {
         CallFrame calls = frame.calls;
-        Map<FairQueue<C>, ByteWriter> partsByQueue = new LinkedHashMap<>();
+        Map<FairQueue<C>, FramePart> partsByQueue = new LinkedHashMap<>();
         for (char tag : frame.partitionTags) {
             FairQueue<C> hotQueue = hotQueuesBySlot.get(getSlot(tag));
-            ByteWriter part =
-                    partsByQueue.computeIfAbsent(hotQueue == null ? sharedQueue : hotQueue, unused -> new ByteWriter());
-            if (part.getLength() == 0) {
-                CallFrame.writeHeader(part, Frames.NO_SHARD, calls.getPriority(), calls.getTimeoutMs());
+            FramePart part = partsByQueue.computeIfAbsent(
+                    hotQueue == null ? sharedQueue : hotQueue,
+                    unused -> new FramePart(new ByteWriter(), new PositionRuns()));
+            if (part.frame.getLength() == 0) {
+                CallFrame.writeHeader(part.frame, Frames.NO_SHARD, calls.getPriority(), calls.getTimeoutMs());
             }
-            calls.copyNextCall(part);
+            calls.copyNextCall(part.frame);
+            part.positions.addCall(calls.getSeenPosition());
         }
         partsByQueue.forEach((queue, part) -> {
+            part.positions.finishFrame(part.frame);
             QueuedFrame<C> partFrame =
-                    new QueuedFrame<>(frame.stream, new CallFrame(part.toByteArray()), frame.arrivalNs);
+                    new QueuedFrame<>(frame.stream, new CallFrame(part.frame.toByteArray()), frame.arrivalNs);
             if (queue == sharedQueue) {
                 countSharedCalls(partFrame, 1);
                 sharedQueue.offerFrame(partFrame);

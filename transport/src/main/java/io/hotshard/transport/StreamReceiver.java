@@ -3,6 +3,7 @@ package io.hotshard.transport;
 import io.hotshard.api.Priority;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
 import java.util.IdentityHashMap;
@@ -94,6 +95,11 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** Makes a relay pass on the leader's {@link StreamStatus#overloaded}. */
     public void setLeaderOverloaded(boolean value) {
         leaderOverloaded = value;
+    }
+
+    /** Sets the committed position that answers carry. Any other term replaces it, since a restored shard can have a lower one. */
+    public void setPosition(HistoryPosition position) {
+        answers.setPosition(position);
     }
 
     public void startTerm(long nowNs) {

@@ -225,7 +225,7 @@ final class StreamReceiverTest {
         runFor(1, ms -> offerFrame(connection, Priority.NORMAL, 1_000, 0));
         runFor(1, ms -> {});
         assertEquals(1_000, hot.refusedCount);
-        assertAtMost(5 * 1_000 + 100, connection.receivedBytes);
+        assertAtMost(ReplyFrame.HEADER_BYTES + 5 * 1_000 + 60, connection.receivedBytes);
     }
 
     @Test

@@ -59,6 +59,7 @@ public final class ClientCore {
     private final List<PendingCall<?>> callsAwaitingDirectory = new ArrayList<>();
     private final Queue<PendingCall<?>> callsInBackoff =
             new PriorityQueue<>(Comparator.comparingLong(call -> call.retryTimeNs));
+    private SeenPositions positions = new LatestPositions();
     private int pendingCallCount;
     private long pendingBytes;
     /** No deadline or attempt timeout is earlier. One scan at this time replaces a timer per call. */
@@ -107,6 +108,7 @@ public final class ClientCore {
             functionCall.ensureRequestId(clock, random);
         }
         long nowNs = clock.getMonotonicNs();
+        call.bindPositions(positions);
         call.submittedNs = nowNs;
         call.deadlineNs = nowNs + Math.min(timeoutNs, MAX_TIMEOUT_NS);
         if (pool.getDirectory() == null) {
@@ -170,6 +172,11 @@ public final class ClientCore {
     /** Does the same for only the replicas of one partition, wherever it moves. */
     public void connectToPartition(long partitionHash) {
         pool.keepReplicasOpen(partitionHash);
+    }
+
+    /** Replaces the positions of the calls that are submitted from now on. */
+    public void setSeenPositions(SeenPositions newPositions) {
+        positions = newPositions;
     }
 
     /** Names the node in which this client runs. */
@@ -248,10 +255,14 @@ public final class ClientCore {
         }
         PendingCall<?> call = node.getCalls().removeCall(reply.getCallId());
         if (call == null) {
-            handleSupersededReply(node, reply, nowNs);
+            handleSupersededReply(node, shardId, reply, nowNs);
             return;
         }
         routes.getRoute(call).recordReply(call, node, nowNs);
+        // A retryable refusal can precede the leader's check, so its position may not include that of the call.
+        if (error == null || (!error.code().isRetryable() && error.code() != ErrorCode.COMMIT_MISSING)) {
+            call.recordPosition(shardId, reply.getPosition());
+        }
         if (error == null) {
             completeCall(call, reply, nowNs);
         } else {
@@ -260,12 +271,13 @@ public final class ClientCore {
     }
 
     /** The result of any attempt completes a call. An error does not, since the latest attempt can still succeed. */
-    private void handleSupersededReply(NodeConnection node, ReplyFrame reply, long nowNs) {
+    private void handleSupersededReply(NodeConnection node, int shardId, ReplyFrame reply, long nowNs) {
         PendingCall<?> call = node.getCalls().removeSupersededCall(reply.getCallId());
         if (call != null
                 && !call.isComplete
                 && reply.getError() == null
                 && routes.getRoute(call).withdrawCall(call)) {
+            call.recordPosition(shardId, reply.getPosition());
             completeCall(call, reply, nowNs);
         }
     }

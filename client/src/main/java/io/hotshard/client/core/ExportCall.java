@@ -44,7 +44,14 @@ public final class ExportCall extends PendingCall<ByteReader> {
     }
 
     byte[] encodeAttempt() {
-        return new ExportFrame(callId, tableId, cursor.partitionHash(), cursor.firstKey(), cursor.secondKey(), lastHash)
+        return new ExportFrame(
+                        callId,
+                        tableId,
+                        cursor.partitionHash(),
+                        cursor.firstKey(),
+                        cursor.secondKey(),
+                        lastHash,
+                        getSeenPosition())
                 .encodeFrame(shardId);
     }
 

@@ -8,6 +8,8 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.HistoryPosition;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     /** For the log. Null for an export, and for a call that a node forwards. */
     @Nullable
     TransactionFunction<?, ?> function;
+
+    /** Null until the submission, unless the call is forwarded for another caller. */
+    private @Nullable SeenPositions positions;
 
     long submittedNs;
     long lastSentNs = Long.MAX_VALUE;
@@ -52,6 +57,21 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     PendingCall(CallCallback<T> callback) {
         this.callback = callback;
+    }
+
+    /** Sets the caller's positions, unless the call has some. */
+    public final void bindPositions(SeenPositions callerPositions) {
+        if (positions == null) {
+            positions = callerPositions;
+        }
+    }
+
+    final HistoryPosition getSeenPosition() {
+        return Objects.requireNonNull(positions).getPosition(shardId);
+    }
+
+    final void recordPosition(int replyShardId, HistoryPosition position) {
+        Objects.requireNonNull(positions).recordPosition(replyShardId, position);
     }
 
     abstract int findShardId(Directory directory);

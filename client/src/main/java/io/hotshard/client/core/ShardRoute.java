@@ -7,6 +7,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.PositionRuns;
 import io.hotshard.protocol.StreamStatus;
 import io.hotshard.transport.StreamSender;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ final class ShardRoute {
     private final long batchIntervalNs;
     private final ByteWriter frameWriter;
     private final Queue<PendingCall<?>> refusedCalls;
+    private final PositionRuns positions = new PositionRuns();
     private final StreamSender stream = new StreamSender();
     private final List<CallQueue> queuesByPriority =
             Arrays.stream(PRIORITIES).map(CallQueue::new).toList();
@@ -260,7 +262,7 @@ final class ShardRoute {
         for (FunctionCall<?> call; (call = overdueCalls.poll()) != null; ) {
             if (call.shardId == shardId && leader.getCalls().containsCall(call)) {
                 beginFrame(call.getPriority());
-                call.writeAttempt(frameWriter);
+                writeAttempt(call);
                 finishFrame(call.getPriority(), 1, call.deadlineNs - nowNs);
             }
         }
@@ -310,7 +312,7 @@ final class ShardRoute {
                 && frameWriter.getLength() < TARGET_FRAME_BYTES
                 && queue.findNextCall(nowNs, refusedCalls) instanceof FunctionCall<?> call) {
             startAttempt(call, leader, nowNs);
-            call.writeAttempt(frameWriter);
+            writeAttempt(call);
             latestDeadlineNs = Math.max(latestDeadlineNs, call.deadlineNs);
             callCount++;
         }
@@ -322,7 +324,13 @@ final class ShardRoute {
         CallFrame.writeHeader(frameWriter, shardId, priority, 0);
     }
 
+    private void writeAttempt(FunctionCall<?> call) {
+        call.writeAttempt(frameWriter);
+        positions.addCall(call.getSeenPosition());
+    }
+
     private void finishFrame(Priority priority, int callCount, long timeoutNs) {
+        positions.finishFrame(frameWriter);
         byte[] frame = frameWriter.toByteArray();
         CallFrame.setTimeoutMs(
                 frame, (int) Math.max(1, Math.min(MAX_QUEUE_TIMEOUT_MS, NANOSECONDS.toMillis(timeoutNs))));

@@ -156,7 +156,7 @@ final class DecoderFuzzTest {
     void decodesHelloAndExport() {
         fuzzDecoder(
                 new Hello(new NodeIdentity(new UUID(1, 2), 0), 1, 3, false, "token").encodeFrame(), Hello::decodeFrame);
-        fuzzDecoder(new ExportFrame(1, 2, 3, 4, 5, 6).encodeFrame(0), ExportFrame::decodeFrame);
+        fuzzDecoder(new ExportFrame(1, 2, 3, 4, 5, 6, HistoryPosition.NONE).encodeFrame(0), ExportFrame::decodeFrame);
     }
 
     private static void readNestedEncoding(LinkMessage message) {

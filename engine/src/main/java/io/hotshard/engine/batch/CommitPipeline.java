@@ -69,6 +69,7 @@ public final class CommitPipeline {
     private long openBatchNumber;
     private long lastLoggedIndex;
     private long committedLastId;
+    private Runnable commitListener = () -> {};
     /** Until when the open batch may stay open while no call waits for it, or 0. */
     private long postponedUntilNs;
 
@@ -110,6 +111,11 @@ public final class CommitPipeline {
     /** Runs action when the open batch is released, and never if this leader is deposed first. */
     public void runAfterCommit(Runnable action) {
         openBatch.actions.add(action);
+    }
+
+    /** Runs listener whenever {@link #getCommittedLastId} has changed, before the batch's outputs are released. */
+    public void setCommitListener(Runnable listener) {
+        commitListener = listener;
     }
 
     /** Returns the least time between two batches. */
@@ -232,6 +238,7 @@ public final class CommitPipeline {
                     store.getResults().expireBefore(batch.expiryFloorMs);
                 }
                 committedLastId = batch.lastId;
+                commitListener.run();
             }
             statistics.recordRelease(batch.replies.getReplyCount(), batch.latencies, nowNs);
             batch.replies.releaseReplies(streams);

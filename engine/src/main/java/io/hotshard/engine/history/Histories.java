@@ -26,6 +26,7 @@ public final class Histories {
     private final DependencyLog dependencyLog;
     private final LocalHistory localHistory;
     private final WitnessCheck witnessCheck;
+    private final ClientPositionCheck clientCheck;
     private final SortedMap<Integer, PeerHistory> peersByShardId = new TreeMap<>();
     private final List<PeerHistory> unloggedPeers = new ArrayList<>();
     private Catalog catalog;
@@ -47,6 +48,7 @@ public final class Histories {
         this.table = new HistoryTable(pipeline.getEffects());
         this.localHistory = new LocalHistory(new HistoryPosition(term, nonce, 0), table, pipeline, metadata);
         this.witnessCheck = new WitnessCheck(shardId, localHistory, table, pipeline, witnesses, timelineId, nowNs);
+        this.clientCheck = new ClientPositionCheck(shardId, localHistory, pipeline);
         this.dependencyLog = new DependencyLog(pipeline.getEffects());
         readDependencies(pipeline.getEffects().getRows()).forEach(this::ensurePeer);
         table.listShardIds(RowKind.CONFLICT).forEach(this::getPeer);
@@ -65,6 +67,15 @@ public final class Histories {
 
     public void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
+    }
+
+    public ClientPositionCheck getClientPositionCheck() {
+        return clientCheck;
+    }
+
+    /** Requires a committed batch of this term. */
+    public HistoryPosition getCommittedPosition() {
+        return localHistory.getCommittedPosition();
     }
 
     public WitnessCheck getWitnessCheck() {
@@ -120,6 +131,7 @@ public final class Histories {
                 selectShardIds(PeerHistory::isConflictCommitted),
                 selectShardIds(peer -> !peer.isConsistent() && !peer.isConflictCommitted()),
                 witnessCheck.getStatus(),
+                clientCheck.hasMissingCommit(),
                 peersByShardId.values().stream()
                         .flatMap(peer -> Stream.ofNullable(peer.getAcceptedLoss()))
                         .toList(),

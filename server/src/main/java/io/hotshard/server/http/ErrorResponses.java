@@ -30,6 +30,7 @@ final class ErrorResponses {
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case REQUEST_ID_CONFLICT, REQUEST_CANCELLED -> HttpResponseStatus.CONFLICT;
             case REQUEST_EXPIRED -> HttpResponseStatus.GONE;
+            case COMMIT_MISSING, COMMIT_LOST -> HttpResponseStatus.PRECONDITION_FAILED;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;

@@ -3,6 +3,7 @@ package io.hotshard.transport.relay;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.PositionRuns;
 import io.hotshard.transport.CallHandler;
 import io.hotshard.transport.StreamConnection;
 import io.hotshard.transport.StreamReceiver;
@@ -19,6 +20,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     private final StreamSender sender;
     private final ForwardedCalls forwardedCalls;
     private final ByteWriter frame = new ByteWriter();
+    private final PositionRuns positions = new PositionRuns();
     private Priority framePriority = Priority.NORMAL;
     private long frameTimeNs;
     /** The sum of the times that the calls in frame have left at frameTimeNs. */
@@ -64,6 +66,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     @Override
     public boolean startCall(StreamConnection client, CallFrame calls, long arrivalNs) {
         calls.copyCall(frame, forwardedCalls.addCall(client, calls.getCallId(), framePriority));
+        positions.addCall(calls.getSeenPosition());
         totalTimeoutMs += calls.getTimeoutMs() + Math.floorDiv(arrivalNs - frameTimeNs, 1_000_000);
         return frame.getLength() < TARGET_FRAME_BYTES;
     }
@@ -98,6 +101,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
             // A quantum that refuses an expired frame adds no call.
             callCount += frame.getLength() > previousLength ? servedCount : 0;
         }
+        positions.finishFrame(frame);
         byte[] bytes = frame.toByteArray();
         // With the longest timeout, an overloaded leader would execute calls whose replies come too late. With the
         // shortest, one client could make the calls of all others time out.

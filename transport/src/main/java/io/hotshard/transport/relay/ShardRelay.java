@@ -142,6 +142,9 @@ final class ShardRelay {
             return;
         }
         ReplyFrame replies = new ReplyFrame(frame.payload());
+        if (replica == destination) {
+            receiver.setPosition(replies.getPosition());
+        }
         while (replies.hasNextReply()) {
             replies.readNextReply();
             handleReply(replica, replies, frame.payload(), nowNs);
