@@ -1,5 +1,9 @@
 package io.hotshard.server.application;
 
+import java.io.IOException;
+import java.util.jar.Attributes;
+import java.util.jar.Attributes.Name;
+import java.util.jar.JarFile;
 import io.hotshard.api.schema.HomeInference;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -21,7 +25,7 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Defines the classes of one jar, with the calls of {@link ExecutionGuard} inserted. The jar's classes take precedence
+ * Defines the classes of one jar, with the calls of {@link ExecutionGuard} inserted. Its classes and resources take precedence
  * over the server's, so that it can carry its own libraries, or a new version of the bundled application.
  */
 final class ApplicationClassLoader extends ClassLoader implements HomeInference.RewritingLoader {
@@ -35,6 +39,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     private static final int BYTES_PER_CLASS_FILE_BYTE = 8;
 
     private final JarEntries entries;
+    private final Attributes manifest;
     private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
     private final CallGraph callGraph;
     private final Callbacks callbacks;
@@ -44,6 +49,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     ApplicationClassLoader(Map<String, byte[]> entriesByName, String rootClassName) {
         super(NAME, ApplicationClassLoader.class.getClassLoader());
         this.entries = new JarEntries(entriesByName);
+        this.manifest = JarEntries.parseManifest(entriesByName.get(JarFile.MANIFEST_NAME));
         Deque<String> pendingNames = new ArrayDeque<>(List.of(rootClassName));
         while (!pendingNames.isEmpty()) {
             String className = pendingNames.remove();
@@ -78,21 +84,23 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     }
 
     @Override
-    public @Nullable InputStream getResourceAsStream(String name) {
-        byte[] content = entries.findEntry(name);
-        return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
+    public @Nullable URL getResource(String name) {
+        URL resource = findResource(name);
+        return resource == null ? super.getResource(name) : resource;
+    }
+
+    /** ServiceLoader finds the jar's providers through this. */
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+        return Collections.enumeration(Stream.concat(
+                        Stream.ofNullable(findResource(name)), Collections.list(super.getResources(name)).stream())
+                .toList());
     }
 
     @Override
     protected @Nullable URL findResource(String name) {
         byte[] content = entries.findEntry(name);
         return content == null ? null : MemoryUrlHandler.createUrl(name, content);
-    }
-
-    /** ServiceLoader finds the jar's providers through this. */
-    @Override
-    protected Enumeration<URL> findResources(String name) {
-        return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
     }
 
     @Override
@@ -108,7 +116,23 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         long allocatedBytes = ThreadBudget.getCurrentThreadAllocatedBytes();
         byte[] instrumented = instrumentClass(classFile);
         initializationBytes -= ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes;
+        definePackageOf(name);
         return defineClass(name, instrumented, 0, instrumented.length);
+    }
+
+    private void definePackageOf(String className) {
+        String packageName = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+        if (!packageName.isEmpty() && getDefinedPackage(packageName) == null) {
+            definePackage(
+                    packageName,
+                    manifest.getValue(Name.SPECIFICATION_TITLE),
+                    manifest.getValue(Name.SPECIFICATION_VERSION),
+                    manifest.getValue(Name.SPECIFICATION_VENDOR),
+                    manifest.getValue(Name.IMPLEMENTATION_TITLE),
+                    manifest.getValue(Name.IMPLEMENTATION_VERSION),
+                    manifest.getValue(Name.IMPLEMENTATION_VENDOR),
+                    null);
+        }
     }
 
     @Override

@@ -31,11 +31,13 @@ public final class ExecutionGuard implements FunctionMonitor {
     };
 
     private final long releaseId;
+    private final ClassLoader loader;
     private final Map<TransactionFunction<?, ?>, Integer> timeoutCountsByFunction =
             Collections.synchronizedMap(new WeakHashMap<>());
 
-    /** entriesByName is the content of the jar. */
-    ExecutionGuard(long version, Map<String, byte[]> entriesByName) {
+    /** entriesByName is the content of the jar, and loader defines its classes. */
+    ExecutionGuard(long version, Map<String, byte[]> entriesByName, ClassLoader loader) {
+        this.loader = loader;
         CRC32C checksum = new CRC32C();
         new TreeMap<>(entriesByName).values().forEach(checksum::update);
         this.releaseId = EntryPoint.createReleaseId(version, (int) checksum.getValue());
@@ -71,10 +73,11 @@ public final class ExecutionGuard implements FunctionMonitor {
     }
 
     /** Runs the initialization of an application, which can take far longer than a call. */
-    static <T> T runInitialization(Supplier<T> initialization) {
+    static <T> T runInitialization(ClassLoader loader, Supplier<T> initialization) {
         ThreadBudget budget = CURRENT_BUDGET.get();
         budget.setLimits(ThreadBudget.Limits.INITIALIZATION);
         budget.beginExecution(0, null, Phase.BODY);
+        budget.replaceContextLoader(loader);
         try {
             return initialization.get();
         } finally {
@@ -89,7 +92,9 @@ public final class ExecutionGuard implements FunctionMonitor {
         if (quarantines != null) {
             quarantines.checkEntryPoint(releaseId, function.getName(), phase);
         }
-        CURRENT_BUDGET.get().beginExecution(releaseId, function.getName(), phase);
+        ThreadBudget budget = CURRENT_BUDGET.get();
+        budget.beginExecution(releaseId, function.getName(), phase);
+        budget.replaceContextLoader(loader);
     }
 
     @Override

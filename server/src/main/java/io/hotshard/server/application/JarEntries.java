@@ -1,5 +1,7 @@
 package io.hotshard.server.application;
 
+import java.util.jar.Attributes;
+import java.util.jar.Manifest;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -47,7 +49,19 @@ final class JarEntries {
                 entriesByName.put(entry.getName(), content);
             }
         }
+        MultiReleaseJars.selectVersions(jar, entriesByName);
         return entriesByName;
+    }
+
+    /** Returns the main attributes. A jar needs no manifest, so one that is absent or malformed has none. */
+    static Attributes parseManifest(byte @Nullable [] manifest) {
+        try {
+            return manifest == null
+                    ? new Attributes()
+                    : new Manifest(new ByteArrayInputStream(manifest)).getMainAttributes();
+        } catch (IOException _) {
+            return new Attributes();
+        }
     }
 
     synchronized byte @Nullable [] findEntry(String name) {

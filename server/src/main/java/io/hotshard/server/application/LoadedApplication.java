@@ -63,7 +63,7 @@ public record LoadedApplication(Application application, Catalog catalog) {
     public @Nullable Catalog findPreviousRevision() {
         return application instanceof RevisedApplication revised
                 ? ExecutionGuard.runInitialization(
-                        () -> new Catalog(revised.getPreviousRevision(), catalog.getVersion(), catalog.getMonitor()))
+application.getClass().getClassLoader(),                        () -> new Catalog(revised.getPreviousRevision(), catalog.getVersion(), catalog.getMonitor()))
                 : null;
     }
 
@@ -85,7 +85,7 @@ public record LoadedApplication(Application application, Catalog catalog) {
         String className = findApplicationClassName(entriesByName);
         ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
         long allocatedBytes = ThreadBudget.getCurrentThreadAllocatedBytes();
-        LoadedApplication loaded = ExecutionGuard.runInitialization(() -> {
+        LoadedApplication loaded = ExecutionGuard.runInitialization(loader, () -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
                 for (String name : loader.getReachableClassNames()) {
@@ -96,7 +96,7 @@ public record LoadedApplication(Application application, Catalog catalog) {
                         .getConstructor()
                         .newInstance();
                 return new LoadedApplication(
-                        application, new Catalog(application, version, new ExecutionGuard(version, entriesByName)));
+                        application, new Catalog(application, version, new ExecutionGuard(version, entriesByName, loader)));
             } catch (ReflectiveOperationException | RuntimeException | Error e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
                 var failure = new ConfigurationException("application " + className + " failed to load: " + cause);

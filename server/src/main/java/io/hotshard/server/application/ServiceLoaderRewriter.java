@@ -4,7 +4,7 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Makes ServiceLoader.load(Class) search the jar. It would use the context class loader of the server's thread. */
+/** Makes ServiceLoader.load(Class) search the jar also outside executions, as in an export or the warm-up's client. */
 final class ServiceLoaderRewriter extends MethodVisitor {
     private static final String LOAD_METHOD =
             "java/util/ServiceLoader.load(Ljava/lang/Class;)Ljava/util/ServiceLoader;";

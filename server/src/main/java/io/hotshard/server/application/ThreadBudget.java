@@ -34,6 +34,8 @@ final class ThreadBudget {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final Thread thread;
+    /** The thread's context class loader between executions. */
+    private final @Nullable ClassLoader serverLoader;
     /** Null for a thread that serves real calls. */
     private final @Nullable ScratchThreadGroup scratchGroup;
     /** Another thread's reading races with the refill of the allocation buffer, and can be gigabytes too high. */
@@ -82,6 +84,7 @@ final class ThreadBudget {
     ThreadBudget(Thread thread, LongSupplier estimatedAllocatedBytes, LongSupplier clockNs) {
         this.clockNs = clockNs;
         this.thread = thread;
+        this.serverLoader = thread.getContextClassLoader();
         this.scratchGroup = thread.getThreadGroup() instanceof ScratchThreadGroup group ? group : null;
         this.estimatedAllocatedBytes = estimatedAllocatedBytes;
     }
@@ -106,8 +109,14 @@ final class ThreadBudget {
         sequence.setRelease((sequence.getPlain() + 1) | 1);
     }
 
+    /** Lets libraries and the JDK find the application's services and resources until {@link #endExecution}. */
+    void replaceContextLoader(ClassLoader loader) {
+        thread.setContextClassLoader(loader);
+    }
+
     /** Returns whether a tick fell into the execution. That bounds a series of slow executions to about one tick. */
     boolean endExecution() {
+        thread.setContextClassLoader(serverLoader);
         if (tickObserved && hasTimedOut() && functionName != null && scratchGroup == null) {
             throttle.recordTimeout(new EntryPoint(releaseId, functionName, phase), clockNs.getAsLong());
         }
