@@ -11,6 +11,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Bulk loading and the size of a node](design/bulk-load.md)
 - [A few busy rows on different shards](design/busy-rows.md)
 - [The call path](design/call-path.md)
+- [Call states, and the stages of the executor](design/call-states.md)
 - [Checkpoints](design/checkpoints.md)
 - [The client](design/client.md)
 - [Record codecs](design/codecs.md)
@@ -26,6 +27,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Recovering from a full disk](design/full-disk.md)
 - [Stopping a runaway function](design/function-guard.md)
 - [One loan for the rows of many calls](design/group-loans.md)
+- [A hold ends in one transaction](design/hold-expiry.md)
 - [Batches over HTTP](design/http-batches.md)
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
 - [Loans](design/loans.md)

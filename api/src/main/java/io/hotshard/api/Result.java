@@ -3,28 +3,41 @@ package io.hotshard.api;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a function: a value, or a business rejection. A rejection discards the function's writes. */
+/** The result of a function: a value, or a business rejection. */
 public final class Result<V extends Record> {
-    private static final Result<Empty> EMPTY = new Result<>(new Empty(), null);
+    private static final Result<Empty> EMPTY = new Result<>(new Empty(), null, true);
 
     private final @Nullable V value;
     private final @Nullable Enum<?> rejection;
+    private final boolean commitsWrites;
 
-    private Result(@Nullable V value, @Nullable Enum<?> rejection) {
+    private Result(@Nullable V value, @Nullable Enum<?> rejection, boolean commitsWrites) {
         this.value = value;
         this.rejection = rejection;
+        this.commitsWrites = commitsWrites;
     }
 
     public static <V extends Record> Result<V> ok(V value) {
-        return new Result<>(Objects.requireNonNull(value, "value"), null);
+        return new Result<>(Objects.requireNonNull(value, "value"), null, true);
     }
 
     public static Result<Empty> ok() {
         return EMPTY;
     }
 
+    /** Returns a rejection that discards the function's writes. */
     public static <V extends Record> Result<V> reject(Enum<?> rejection) {
-        return new Result<>(null, Objects.requireNonNull(rejection, "rejection"));
+        return new Result<>(null, Objects.requireNonNull(rejection, "rejection"), false);
+    }
+
+    /** Returns a rejection that commits the function's writes. The client gets the same as from {@link #reject}. */
+    public static <V extends Record> Result<V> rejectAndCommit(Enum<?> rejection) {
+        return new Result<>(null, Objects.requireNonNull(rejection, "rejection"), true);
+    }
+
+    /** Returns whether the writes of a function that returns this take effect. It is no part of a reply, or of equals. */
+    public boolean commitsWrites() {
+        return commitsWrites;
     }
 
     public boolean isOk() {

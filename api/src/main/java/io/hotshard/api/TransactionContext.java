@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A function's access to the database, valid until the function returns. Reads see the function's own writes. All
- * writes take effect together if the function returns an OK result, and not at all otherwise.
+ * writes take effect together if the function returns {@link Result#ok} or {@link Result#rejectAndCommit}, and not at
+ * all otherwise.
  *
  * <p>A function can access any row of its home partition, and rows of lendable tables in any partition. A lendable
  * row that is on another shard reads as absent; that execution is then discarded, whatever it returns or throws, and

@@ -21,6 +21,7 @@ import io.hotshard.ticketing.ListOrdersRequest;
 import io.hotshard.ticketing.Order;
 import io.hotshard.ticketing.OrderRequest;
 import io.hotshard.ticketing.Purchase;
+import io.hotshard.ticketing.Rejection;
 import io.hotshard.ticketing.SeatMap;
 import io.hotshard.ticketing.SeatMapRequest;
 import io.hotshard.ticketing.SeatRequest;
@@ -75,6 +76,7 @@ final class TicketingWorkload implements Workload {
     private final List<ExpectedOrder> orders = new ArrayList<>();
     private final Set<Long> cancelledEventIds = new HashSet<>();
     private final Set<RequestId> acknowledgedRequestIds = new HashSet<>();
+    private final EndedHoldChecker endedHolds = new EndedHoldChecker();
 
     private long lastAcknowledgedNs;
 
@@ -134,6 +136,7 @@ final class TicketingWorkload implements Workload {
 
     @Override
     public void checkInvariants(Requests requests) {
+        endedHolds.checkHeldSeats();
         orders.forEach(order -> checkOrder(requests, order));
         List<ExpectedOrder> liveOrders =
                 orders.stream().filter(order -> !isRefunded(order)).toList();
@@ -179,7 +182,15 @@ final class TicketingWorkload implements Workload {
     }
 
     private void submitHold(Requests requests, int eventId, int fanId) {
+        int requestIndex = endedHolds.recordRequest();
         submitWrite(requests, Functions.HOLD_SEATS, drawSeatRequest(eventId, fanId), held -> {
+            var acknowledgedHold = new EndedHoldChecker.AcknowledgedHold(eventId, held, requestIndex);
+            endedHolds.recordHold(acknowledgedHold);
+            Consumer<Enum<?>> onRejected = rejection -> {
+                if (rejection == Rejection.HOLD_NOT_FOUND) {
+                    endedHolds.readSeats(requests, acknowledgedHold);
+                }
+            };
             // A checkout, a release and the expiry race with each other.
             HoldRequest hold = new HoldRequest(eventId, held.holdId(), fanId);
             if (random.nextBoolean()) {
@@ -187,10 +198,11 @@ final class TicketingWorkload implements Workload {
                         requests,
                         Functions.CHECKOUT_HOLD,
                         hold,
-                        purchase -> orders.add(new ExpectedOrder(eventId, fanId, purchase, fanCount)));
+                        purchase -> orders.add(new ExpectedOrder(eventId, fanId, purchase, fanCount)),
+                        onRejected);
             }
             if (random.nextBoolean()) {
-                submitWrite(requests, Functions.RELEASE_HOLD, hold, _ -> {});
+                submitWrite(requests, Functions.RELEASE_HOLD, hold, _ -> {}, onRejected);
             }
         });
     }
@@ -229,14 +241,28 @@ final class TicketingWorkload implements Workload {
         });
     }
 
-    /** Passes the value to onAcknowledged once, however many calls of the request return it. */
     private <A extends Record, V extends Record> void submitWrite(
             Requests requests, TransactionFunction<A, V> function, A arguments, Consumer<V> onAcknowledged) {
+        submitWrite(requests, function, arguments, onAcknowledged, _ -> {});
+    }
+
+    /** Passes the result to one of the listeners once, however many calls of the request return it. */
+    private <A extends Record, V extends Record> void submitWrite(
+            Requests requests,
+            TransactionFunction<A, V> function,
+            A arguments,
+            Consumer<V> onAcknowledged,
+            Consumer<Enum<?>> onRejected) {
         requests.submitRequest(function, arguments, outcome -> {
             Result<V> result = outcome.result();
-            if (result != null && result.isOk() && acknowledgedRequestIds.add(outcome.requestId())) {
+            if (result == null || !acknowledgedRequestIds.add(outcome.requestId())) {
+                return;
+            }
+            if (result.isOk()) {
                 lastAcknowledgedNs = outcome.endNs();
                 onAcknowledged.accept(result.getValue());
+            } else {
+                onRejected.accept(result.getRejection());
             }
         });
     }

@@ -35,9 +35,12 @@ final class Holds {
     }
 
     static Result<Purchase> checkoutHold(TransactionContext context, HoldRequest request) {
-        Hold hold = findActiveHold(context, request);
+        Hold hold = findHold(context, request);
         if (hold == null) {
             return Rejection.HOLD_NOT_FOUND.toResult();
+        }
+        if (hold.isExpired(context.getTimeMs())) {
+            return rejectExpiredHold(context, hold);
         }
         Event event = Events.requireEvent(context, hold.eventId());
         if (event.cancelled()) {
@@ -52,17 +55,25 @@ final class Holds {
     }
 
     static Result<Empty> releaseHold(TransactionContext context, HoldRequest request) {
-        return freeSeats(context, findActiveHold(context, request));
+        Hold hold = findHold(context, request);
+        return hold != null && hold.isExpired(context.getTimeMs())
+                ? rejectExpiredHold(context, hold)
+                : freeSeats(context, hold);
     }
 
     static Result<Empty> expireHold(TransactionContext context, HoldRequest request) {
         return freeSeats(context, context.get(HOLDS, request.eventId(), request.holdId()));
     }
 
-    /** A hold is inactive from its expiry time on, even if its scheduled call has yet to run. */
-    private static @Nullable Hold findActiveHold(TransactionContext context, HoldRequest request) {
+    private static @Nullable Hold findHold(TransactionContext context, HoldRequest request) {
         Hold hold = context.get(HOLDS, request.eventId(), request.holdId());
-        return hold != null && hold.fanId() == request.fanId() && !hold.isExpired(context.getTimeMs()) ? hold : null;
+        return hold != null && hold.fanId() == request.fanId() ? hold : null;
+    }
+
+    /** Ends hold ahead of its scheduled call, so that no answer after this one counts its seats. */
+    private static <V extends Record> Result<V> rejectExpiredHold(TransactionContext context, Hold hold) {
+        freeSeats(context, hold);
+        return Result.rejectAndCommit(Rejection.HOLD_NOT_FOUND);
     }
 
     private static Result<Empty> freeSeats(TransactionContext context, @Nullable Hold hold) {

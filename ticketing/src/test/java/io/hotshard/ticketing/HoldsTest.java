@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HoldsTest extends TicketingFixture {
     @Test
@@ -38,6 +41,25 @@ class HoldsTest extends TicketingFixture {
         assertRejected(Rejection.HOLD_NOT_FOUND, database.call(CHECKOUT_HOLD, hold));
         database.advanceTime(0);
         assertEquals(new Availability(5, 0, 0, 0), getAvailability());
+    }
+
+    @ParameterizedTest(name = "checksOut={0}")
+    @ValueSource(booleans = {true, false})
+    void countsHoldNowhereAfterHoldNotFound(boolean checksOut) {
+        createEvent(2, List.of(new SectionSpec("main", 1, 2, PRICE_CENTS)));
+        depositFunds(FAN_ID, 1_000);
+        HoldRequest hold = holdSeats(FAN_ID, 0, 1);
+        database.skipTime(HOLD_TIMEOUT_MS);
+        assertRejected(
+                Rejection.HOLD_NOT_FOUND,
+                checksOut ? database.call(CHECKOUT_HOLD, hold) : database.call(RELEASE_HOLD, hold));
+
+        assertEquals(new Availability(2, 0, 0, 0), getAvailability());
+        auditTables();
+        assertEquals("OK", purchaseSeats(FAN_ID, 1).getStatus());
+        assertEquals("OK", purchaseQuantity(FAN_ID, 1).getStatus());
+        database.advanceTime(0);
+        assertEquals(new Availability(0, 0, 2, 200), getAvailability());
     }
 
     @Test

@@ -195,7 +195,7 @@ final class MapDatabase extends AbstractTransactionContext {
     private <V extends Record> Result<V> executeOnce(Supplier<Result<V>> execution, int borrowedCount) {
         try {
             Result<V> result = execution.get();
-            if (result.isOk() && borrowedKeys.size() == borrowedCount) {
+            if (result.commitsWrites() && borrowedKeys.size() == borrowedCount) {
                 undoLog.clear();
             }
             return result;

@@ -59,7 +59,7 @@ final class TicketingModel {
     record Step(Result<?> result, TicketingState state) {}
 
     private final TicketingState state;
-    /** Supplies only what the specification leaves open: new IDs, and whether a hold has expired. */
+    /** Supplies only what the specification leaves open: new IDs and expiry times. */
     private final Result<?> actualResult;
 
     private TicketingModel(TicketingState state, Result<?> actualResult) {
@@ -184,10 +184,6 @@ final class TicketingModel {
     private Step endHold(HoldRequest request, boolean checksOut) {
         Reservation hold = state.reservations().get(new ReservationId(request.eventId(), request.holdId()));
         if (hold == null || hold.status() != Status.HELD || hold.ownerFanId() != request.fanId()) {
-            return rejectCall(HOLD_NOT_FOUND);
-        }
-        // An expired hold is refused before a later transaction frees its seats.
-        if (actualResult.getRejection() == HOLD_NOT_FOUND && canExpire(state, hold)) {
             return rejectCall(HOLD_NOT_FOUND);
         }
         TicketingState next = state.withReservation(hold.withStatus(Status.HOLD_ENDED));

@@ -232,6 +232,19 @@ class VerdictTest {
     }
 
     @Test
+    void detectsAHeldSeatAfterHoldNotFound() {
+        addRefusedCheckout(EXPIRING_EVENT_ID);
+        addResult(
+                null,
+                14,
+                15,
+                GET_AVAILABILITY,
+                new EventRequest(EXPIRING_EVENT_ID),
+                Result.ok(new Availability(1, 1, 0, 0)));
+        assertViolation(NO_ORDER);
+    }
+
+    @Test
     void detectsALostAppend() {
         addListCall("a", 10, new Transaction(1, APPEND));
         assertNoViolation();
@@ -268,6 +281,11 @@ class VerdictTest {
     }
 
     private void addExpiredHold(long eventId) {
+        addRefusedCheckout(eventId);
+        addResult(null, 14, 15, GET_AVAILABILITY, new EventRequest(eventId), Result.ok(new Availability(2, 0, 0, 0)));
+    }
+
+    private void addRefusedCheckout(long eventId) {
         addResult(
                 "h" + eventId,
                 10,
@@ -282,7 +300,6 @@ class VerdictTest {
                 CHECKOUT_HOLD,
                 new HoldRequest(eventId, 5, FAN_ID),
                 Result.reject(Rejection.HOLD_NOT_FOUND));
-        addResult(null, 14, 15, GET_AVAILABILITY, new EventRequest(eventId), Result.ok(new Availability(2, 0, 0, 0)));
     }
 
     private void addPurchase(String requestId, long startNs, long endNs, long fanId, int seat, long orderId) {

@@ -32,7 +32,9 @@ public final class FunctionRunner {
     public static final CallError HEAP_EXHAUSTED = createRetryableError("other work has filled the node's heap");
 
     public enum Status {
+        /** The writes must commit. */
         OK,
+        /** The reply is a rejection that discards the writes. */
         REJECTED,
         FAILED,
         /** The reply is a retryable error whose cause is not the call, so it must not be stored. */
@@ -175,6 +177,6 @@ public final class FunctionRunner {
                 .execute(transaction, function.getArgumentType().cast(arguments));
         output.writeByte(ReplyFrame.RESULT);
         function.getResultCodec().encode(result, output);
-        return result.isOk() ? Status.OK : Status.REJECTED;
+        return result.commitsWrites() ? Status.OK : Status.REJECTED;
     }
 }

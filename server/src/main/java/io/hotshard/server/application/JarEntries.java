@@ -1,7 +1,5 @@
 package io.hotshard.server.application;
 
-import java.util.jar.Attributes;
-import java.util.jar.Manifest;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.jar.Attributes;
+import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;

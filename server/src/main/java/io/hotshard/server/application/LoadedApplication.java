@@ -63,7 +63,8 @@ public record LoadedApplication(Application application, Catalog catalog) {
     public @Nullable Catalog findPreviousRevision() {
         return application instanceof RevisedApplication revised
                 ? ExecutionGuard.runInitialization(
-application.getClass().getClassLoader(),                        () -> new Catalog(revised.getPreviousRevision(), catalog.getVersion(), catalog.getMonitor()))
+                        application.getClass().getClassLoader(),
+                        () -> new Catalog(revised.getPreviousRevision(), catalog.getVersion(), catalog.getMonitor()))
                 : null;
     }
 
@@ -96,7 +97,8 @@ application.getClass().getClassLoader(),                        () -> new Catalo
                         .getConstructor()
                         .newInstance();
                 return new LoadedApplication(
-                        application, new Catalog(application, version, new ExecutionGuard(version, entriesByName, loader)));
+                        application,
+                        new Catalog(application, version, new ExecutionGuard(version, entriesByName, loader)));
             } catch (ReflectiveOperationException | RuntimeException | Error e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
                 var failure = new ConfigurationException("application " + className + " failed to load: " + cause);

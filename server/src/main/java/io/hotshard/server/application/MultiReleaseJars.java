@@ -28,9 +28,13 @@ public final class MultiReleaseJars {
         if (hasMarker(jar)) {
             return jar;
         }
-        Attributes attributes = JarEntries.parseManifest(JarEntries.readEntries(jar).get(JarFile.MANIFEST_NAME));
+        Attributes attributes =
+                JarEntries.parseManifest(JarEntries.readEntries(jar).get(JarFile.MANIFEST_NAME));
         return Boolean.parseBoolean(attributes.getValue(Attributes.Name.MULTI_RELEASE))
-                ? ByteBuffer.allocate(jar.length + MARKER.length).put(jar).put(MARKER).array()
+                ? ByteBuffer.allocate(jar.length + MARKER.length)
+                        .put(jar)
+                        .put(MARKER)
+                        .array()
                 : jar;
     }
 

@@ -1,24 +1,24 @@
 package io.hotshard.server.application;
 
-import java.util.Map;
-import java.nio.charset.StandardCharsets;
-import io.hotshard.ticketing.Functions;
-import io.hotshard.api.Application;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.ticketing.Functions;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,7 +127,9 @@ final class ApplicationClassLoaderTest {
         URL api = Application.class.getProtectionDomain().getCodeSource().getLocation();
         try (var loader = new URLClassLoader(new URL[] {jarFile.toUri().toURL(), api}, null)) {
             Thread.currentThread().setContextClassLoader(loader);
-            return formatObservation(((Callable<?>) loader.loadClass("library.Probe").getConstructor().newInstance()).call());
+            return formatObservation(((Callable<?>)
+                            loader.loadClass("library.Probe").getConstructor().newInstance())
+                    .call());
         } finally {
             Thread.currentThread().setContextClassLoader(testLoader);
         }
@@ -139,7 +141,10 @@ final class ApplicationClassLoaderTest {
             return String.valueOf(observation);
         }
         try (var input = url.openStream()) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().findFirst().orElseThrow();
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 
@@ -158,7 +163,11 @@ final class ApplicationClassLoaderTest {
                         %s
                     }
                 }""".formatted(statements));
-        assertEquals(0, ToolProvider.findFirst("javac").orElseThrow().run(System.out, System.err, "-proc:none", source.toString()));
+        assertEquals(
+                0,
+                ToolProvider.findFirst("javac")
+                        .orElseThrow()
+                        .run(System.out, System.err, "-proc:none", source.toString()));
         writeEntry(entryPrefix + "library/Probe.class", Files.readAllBytes(directory.resolve("Probe.class")));
     }
 

@@ -60,7 +60,10 @@ final class LoadedApplicationTest {
         }
         Catalog catalog = LoadedApplication.loadFile(jarFile).catalog();
 
-        assertEquals(Result.ok(), ExecutionGuard.runInitialization(getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
+        assertEquals(
+                Result.ok(),
+                ExecutionGuard.runInitialization(
+                        getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
     }
 
     /** The initializer exceeds the allocation limit of a call, but not that of an application's initialization. */
@@ -83,7 +86,8 @@ final class LoadedApplicationTest {
             // The first call may exceed its limits, but the class must remain usable.
         }
 
-        assertDoesNotThrow(() -> ExecutionGuard.runInitialization(getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
+        assertDoesNotThrow(() -> ExecutionGuard.runInitialization(
+                getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
     }
 
     @Test
@@ -95,7 +99,10 @@ final class LoadedApplicationTest {
                 .addFunction("run", "if (generate() != null) throw new IllegalStateException();")
                 .loadCatalog(directory);
 
-        assertEquals(Result.ok(), ExecutionGuard.runInitialization(getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
+        assertEquals(
+                Result.ok(),
+                ExecutionGuard.runInitialization(
+                        getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
     }
 
     @Test
