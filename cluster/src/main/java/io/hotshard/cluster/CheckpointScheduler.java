@@ -84,12 +84,14 @@ final class CheckpointScheduler {
         if (hasPermit && (!store.isCheckpointInProgress() || store.isReceivingCheckpoint()) && releasePermit()) {
             nextStartNs = nowNs + PERMIT_YIELD_NS;
         }
-        if (nowNs >= nextCleanupNs) {
+        // A task that fails for a removed file reopens the replica, which would lose the rows that only memory holds.
+        boolean hasFiles = !disk.areFilesRemoved();
+        if (hasFiles && nowNs >= nextCleanupNs) {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
         }
-        boolean isRunning =
-                store.isCheckpointInProgress() || (nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition, nowNs));
+        boolean isRunning = store.isCheckpointInProgress()
+                || (hasFiles && nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition, nowNs));
         replica.setFreeingSpace(isFreeingSpace(nowNs));
         replica.setDiscardRequested(disk.needsDiscard(appliedPosition.index(), isCheckpointOverdue(isRunning, nowNs)));
         if (!isRunning) {

@@ -29,6 +29,10 @@ public record ShardEnvironment(
         this(network, disk, clock, random, new DiskBudget(), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES), null);
     }
 
+    public ShardEnvironment withDisk(Disk newDisk) {
+        return new ShardEnvironment(network, newDisk, clock, random, diskBudget, heapBudget, decoderThread);
+    }
+
     public ShardEnvironment withDiskBudget(DiskBudget budget) {
         return new ShardEnvironment(network, disk, clock, random, budget, heapBudget, decoderThread);
     }

@@ -96,6 +96,7 @@ final class BackupChecker {
         }
         injector.stopFaults();
         restored.runFor(Simulation.SETTLE_TIME_MS);
+        restored.waitForReopenings();
         restored.getShards().forEach(SimulatedShard::recoverIfDamagedReplicaIsExcluded);
         restored.waitUntilHealthy(TIMEOUT_MS);
         BackupEnvironment environment = new SimulatedBackupEnvironment(restored, random, () -> false);

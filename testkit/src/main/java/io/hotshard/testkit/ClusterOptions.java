@@ -2,6 +2,9 @@ package io.hotshard.testkit;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.NodeOptions;
 import io.hotshard.engine.heap.HeapBudget;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shape and settings of a simulated cluster.
  *
- * @param controlPlane null for a fixed placement without agents
- * @param relayFramesPerSecond the threshold of the relay routers, or 0 if the nodes run none
+ * @param controlPlane null for a fixed placement, whose directory never runs
+ * @param relayFramesPerSecond the threshold of the relay routers, or 0 if they never find a crowd
  * @param heapBytes the heap size from which each node derives its {@link HeapBudget}
  * @param maxLatencyMs the longest one-way delay of a frame without faults
  * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
+ * @param scripted whether a test scripts single frames, which then reach their replicas inline. Without a control plane,
+ *     such a cluster has no agents and so no witnesses. Without a relay threshold, its frames take no detours.
  */
 public record ClusterOptions(
         int nodeCount,
@@ -25,7 +30,8 @@ public record ClusterOptions(
         ShardOptions shardOptions,
         @Nullable ControlPlane controlPlane,
         int relayFramesPerSecond,
-        long heapBytes) {
+        long heapBytes,
+        boolean scripted) {
     /**
      * The first initialNodeCount nodes form the cluster. The others run, and wait to be added. The former are in
      * zoneCount zones, and the last reservedNodeCount of them are reserved.
@@ -38,7 +44,7 @@ public record ClusterOptions(
 
     private static final long DAY_MS = 24 * 3_600_000L;
 
-    /** Describes a cluster with a fixed placement. */
+    /** Describes a scripted cluster with a fixed placement. */
     public ClusterOptions(
             int nodeCount,
             int shardCount,
@@ -57,7 +63,8 @@ public record ClusterOptions(
                 shardOptions,
                 null,
                 0,
-                HeapBudget.DEFAULT_HEAP_BYTES);
+                HeapBudget.DEFAULT_HEAP_BYTES,
+                true);
     }
 
     /** Returns one node with shardCount shards, whose limits a functional test does not reach. */
@@ -97,7 +104,8 @@ public record ClusterOptions(
                         random.nextInt(4) == 0
                                 ? shardOptions
                                 : shardOptions.withHotBorrowerRate(Math.max(0, random.nextInt(-60, 60))))
-                .withHeapBytes(HEAP_BYTES_PER_QUEUED_BYTE * shardOptions.maxQueuedBytes());
+                .withHeapBytes(HEAP_BYTES_PER_QUEUED_BYTE * shardOptions.maxQueuedBytes())
+                .withScripted(false);
     }
 
     public ClusterOptions withControlPlane(ControlOptions options, int spareNodeCount, int zoneCount) {
@@ -111,7 +119,8 @@ public record ClusterOptions(
                 shardOptions,
                 new ControlPlane(nodeCount, 0, zoneCount, options),
                 relayFramesPerSecond,
-                heapBytes);
+                heapBytes,
+                scripted);
     }
 
     ClusterOptions withRelayThreshold(int framesPerSecond) {
@@ -125,7 +134,8 @@ public record ClusterOptions(
                 shardOptions,
                 controlPlane,
                 framesPerSecond,
-                heapBytes);
+                heapBytes,
+                scripted);
     }
 
     public ClusterOptions withHeapBytes(long byteCount) {
@@ -139,7 +149,46 @@ public record ClusterOptions(
                 shardOptions,
                 controlPlane,
                 relayFramesPerSecond,
-                byteCount);
+                byteCount,
+                scripted);
+    }
+
+    ClusterOptions withScripted(boolean value) {
+        return new ClusterOptions(
+                nodeCount,
+                shardCount,
+                replicaCount,
+                clientCount,
+                maxLatencyMs,
+                maxDiskDelayMs,
+                shardOptions,
+                controlPlane,
+                relayFramesPerSecond,
+                heapBytes,
+                value);
+    }
+
+    boolean runsAgents() {
+        return !scripted || controlPlane != null;
+    }
+
+    boolean allowsDetours() {
+        return !scripted || relayFramesPerSecond > 0;
+    }
+
+    /** With a fixed placement, a node has the row memory of which each replica's share is its own limit. */
+    NodeOptions createNodeOptions(int nodeId, ClusterState initialState) {
+        long hostedReplicaCount = initialState.getShardsOnNode(nodeId).stream()
+                .filter(ShardRecord::isGeneral)
+                .count();
+        long shareCount = Math.max(hostedReplicaCount, replicaCount);
+        long rowMemoryBytes = Math.min(shardOptions.maxRowMemoryBytes(), Long.MAX_VALUE / shareCount) * shareCount;
+        return new NodeOptions(
+                nodeId,
+                initialState,
+                shardOptions,
+                controlPlane == null ? ControlOptions.createDefault(rowMemoryBytes) : controlPlane.options(),
+                relayFramesPerSecond > 0 ? relayFramesPerSecond : Integer.MAX_VALUE);
     }
 
     /** Adds nodes that can serve as relays, and doubles the shards and the clients. */
@@ -154,6 +203,7 @@ public record ClusterOptions(
                 shardOptions,
                 controlPlane,
                 framesPerSecond,
-                heapBytes);
+                heapBytes,
+                scripted);
     }
 }

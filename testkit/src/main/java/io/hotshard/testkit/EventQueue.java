@@ -71,8 +71,13 @@ final class EventQueue implements Clock {
     }
 
     /** Draws a duration whose logarithm is uniform, so that every time scale between the bounds is as likely. */
-    long drawDurationNs(double minMs, double maxMs) {
+    static long drawDurationNs(RandomGenerator random, double minMs, double maxMs) {
         return (long) (MS * minMs * StrictMath.pow(maxMs / minMs, random.nextDouble()));
+    }
+
+    /** Does the same from the generator that scenarios, faults and workloads share. A device has its own. */
+    long drawDurationNs(double minMs, double maxMs) {
+        return drawDurationNs(random, minMs, maxMs);
     }
 
     void runFor(long durationMs) {

@@ -8,6 +8,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.protocol.Directory;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final List<SimulatedNode> replacedMachines = new ArrayList<>();
     private final Map<Integer, SimulatedShard> shardsById = new HashMap<>();
     private final Requests requests;
-    private final SimulatedRelay.Counts relayCounts = new SimulatedRelay.Counts();
+
     private ClusterState latestState = ClusterState.EMPTY;
     private List<SimulatedShard> shards = List.of();
     private @Nullable SimulatedCpu executingCpu;
@@ -94,6 +95,13 @@ public final class SimulatedCluster implements AutoCloseable {
         events.runUntil(this::isHealthy, timeoutMs, () -> "a shard is unhealthy:" + describeShards());
     }
 
+    /** If faults have left a replica closed, runs until it has passed its backoff and met its peers. */
+    void waitForReopenings() {
+        if (shards.stream().flatMap(shard -> shard.getHosts().stream()).anyMatch(ReplicaHost::isReopening)) {
+            runFor(ReplicaLifecycle.MAX_REOPEN_DELAY_MS + Simulation.SETTLE_TIME_MS);
+        }
+    }
+
     /** Runs until no call waits, no row is lent, and each shard's replicas have applied the same entries. */
     public void waitUntilIdle(long timeoutMs) {
         events.runUntil(
@@ -127,8 +135,7 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Frees the replicas' memory. */
     @Override
     public void close() {
-        Stream.concat(nodes.stream(), replacedMachines.stream())
-                .forEach(node -> node.getHosts().forEach(ReplicaHost::closeReplica));
+        Stream.concat(nodes.stream(), replacedMachines.stream()).forEach(SimulatedNode::discardProcess);
     }
 
     /**
@@ -191,8 +198,10 @@ public final class SimulatedCluster implements AutoCloseable {
         return options;
     }
 
-    SimulatedRelay.Counts getRelayCounts() {
-        return relayCounts;
+    RelayCounts getRelayCounts() {
+        return Stream.concat(nodes.stream(), replacedMachines.stream())
+                .map(SimulatedNode::getRelayCounts)
+                .reduce(RelayCounts.ZERO, RelayCounts::addCounts);
     }
 
     Catalog getCatalog() {

@@ -1,9 +1,11 @@
 package io.hotshard.testkit;
 
 import io.hotshard.client.core.Connector;
+import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
 import java.util.ArrayDeque;
 
 /** A TCP connection from a client to one process of a node: ordered, and stalled but not lossy during a partition. */
@@ -22,6 +24,7 @@ final class SimulatedConnection implements Connector.Connection {
     private boolean closedByClient;
     private boolean closedByNode;
     private int unreadBytes;
+    private boolean deliveringExport;
 
     private final ClientConnection nodeSide = new ClientConnection() {
         @Override
@@ -48,9 +51,10 @@ final class SimulatedConnection implements Connector.Connection {
             return !isAdministrator();
         }
 
+        /** With relays, a simulated client stands for an application, and for the administrator who exports its rows. */
         @Override
         public boolean isAdministrator() {
-            return node.findRelay() == null;
+            return deliveringExport || node.findRelay() == null;
         }
     };
 
@@ -120,17 +124,17 @@ final class SimulatedConnection implements Connector.Connection {
 
     private void deliverFrame(byte[] frame) {
         unreadBytes -= frame.length;
+        FrameDispatcher dispatcher = node.getRuntime().getDispatcher();
         FrameType type = Frames.getType(frame);
-        if (type == FrameType.RELAY) {
-            node.getRelay().receiveClientFrame(nodeSide, frame, error -> {
-                throw error;
-            });
-            return;
+        deliveringExport = Frames.getType(
+                        type == FrameType.RELAY ? RelayFrame.decodeFrame(frame).payload() : frame)
+                == FrameType.EXPORT;
+        if (type == FrameType.HELLO) {
+            nodeSide.sendFrame(dispatcher.getDirectoryFrame());
+        } else {
+            dispatcher.receiveClientFrame(nodeSide, frame);
         }
-        if (type == FrameType.CALLS && !nodeSide.isAdministrator()) {
-            node.getRelay().recordDirectCalls(nodeSide, frame);
-        }
-        node.routeClientFrame(nodeSide, frame);
+        deliveringExport = false;
     }
 
     private void closeNodeSide() {

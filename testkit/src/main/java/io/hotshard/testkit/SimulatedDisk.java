@@ -1,23 +1,27 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** The disk of one opening of a replica. A task runs after a delay, and its callback after another. */
 final class SimulatedDisk implements Disk {
     private final EventQueue events;
     private final ReplicaHost host;
+    private final ReplicaLifecycle lifecycle;
     private final Map<Queue, ArrayDeque<Runnable>> tasksByQueue = new EnumMap<>(Queue.class);
     private boolean stopped;
 
-    SimulatedDisk(EventQueue events, ReplicaHost host) {
+    SimulatedDisk(EventQueue events, ReplicaHost host, ReplicaLifecycle lifecycle) {
         this.events = events;
         this.host = host;
+        this.lifecycle = lifecycle;
     }
 
     @Override
@@ -35,10 +39,10 @@ final class SimulatedDisk implements Disk {
                 scheduleStep(() -> {
                     tasks.removeFirst();
                     startNextTask(tasks);
-                    host.deliverInput(_ -> onCompleted.accept(result));
+                    lifecycle.runGuarded(() -> onCompleted.accept(result));
                 });
             } catch (IOException e) {
-                host.handleDiskError(e);
+                lifecycle.handleFailure(e);
             }
         });
         if (tasks.size() == 1) {

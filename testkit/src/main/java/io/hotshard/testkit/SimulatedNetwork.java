@@ -156,7 +156,7 @@ final class SimulatedNetwork {
     }
 
     long drawLatencyNs() {
-        return events.drawDurationNs(maxLatencyMs / 10, maxLatencyMs);
+        return EventQueue.drawDurationNs(random, maxLatencyMs / 10, maxLatencyMs);
     }
 
     boolean refusesFrame(int senderNodeId, int receiverNodeId, byte[] frame) {
@@ -178,7 +178,7 @@ final class SimulatedNetwork {
             scheduleDelivery(sender, receiver, delivery);
             // Nothing sends a RELAY frame twice, and NOT_APPLIED for a relayed call depends on that.
             if (random.nextDouble() < frameFaults.duplicationRate && Frames.getType(frame) != FrameType.RELAY) {
-                events.schedule(events.drawDurationNs(0.01, MAX_FAULT_DELAY_MS), delivery);
+                events.schedule(EventQueue.drawDurationNs(random, 0.01, MAX_FAULT_DELAY_MS), delivery);
             }
         }
     }
@@ -208,7 +208,7 @@ final class SimulatedNetwork {
             return;
         }
         if (random.nextDouble() < frameFaults.delayRate) {
-            events.schedule(events.drawDurationNs(maxLatencyMs, MAX_FAULT_DELAY_MS), delivery);
+            events.schedule(EventQueue.drawDurationNs(random, maxLatencyMs, MAX_FAULT_DELAY_MS), delivery);
             return;
         }
         long nowNs = events.getMonotonicNs();

@@ -1,34 +1,29 @@
 package io.hotshard.testkit;
 
-import io.hotshard.api.ErrorCode;
-import io.hotshard.api.Outcome;
 import io.hotshard.cluster.LeaderThread;
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.engine.heap.HeapBudget;
-import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
-import io.hotshard.protocol.FrameType;
-import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.PeerNetwork;
-import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One machine and its server process: a clock, and the replicas of some shards. After a replacement, several machines
  * have one node ID, and each has its own network endpoint.
  */
-final class SimulatedNode implements Clock, PeerNetwork {
+final class SimulatedNode implements Clock {
     private final SimulatedCluster cluster;
     private final EventQueue events;
     private final int nodeId;
@@ -36,14 +31,16 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final SplittableRandom random;
     private final SortedMap<Integer, ReplicaHost> hostsByShardId = new TreeMap<>();
     private final List<Runnable> deferredActions = new ArrayList<>();
-    private final @Nullable SimulatedAgent agent;
+    private final SimulatedAgent agent;
+    private final long replicaSeed;
     private final TrafficMeter traffic = new TrafficMeter();
     private final SimulatedCpu cpu;
     private final LeaderThread leaderThread = new LeaderThread();
     private final HeapBudget heapBudget;
-    private @Nullable RelayRouter relay;
+    private @Nullable SimulatedProcess process;
+    private RelayCounts endedRelayCounts = RelayCounts.ZERO;
     private boolean restartsDisabled;
-    private boolean running;
+    private boolean executingTask;
     private boolean paused;
     private int startCount;
     private long clockBaseNs;
@@ -62,25 +59,46 @@ final class SimulatedNode implements Clock, PeerNetwork {
         this.random = random;
         heapBudget = new HeapBudget(cluster.getOptions().heapBytes());
         cpu = new SimulatedCpu(events, this::runTask);
-        ClusterOptions.ControlPlane controlPlane = cluster.getOptions().controlPlane();
-        agent = controlPlane == null ? null : new SimulatedAgent(cluster, this, controlPlane.options(), random.split());
+        agent = new SimulatedAgent(this, events, random.split());
+        replicaSeed = random.nextLong();
     }
 
     /** Returns the host of a shard's replica, whose files are empty at first. */
     ReplicaHost getHost(int shardId) {
-        return hostsByShardId.computeIfAbsent(shardId, _ -> new ReplicaHost(cluster, this, shardId, random.split()));
+        return hostsByShardId.computeIfAbsent(
+                shardId,
+                _ -> new ReplicaHost(cluster, this, shardId, new SplittableRandom(replicaSeed + shardId).split()));
     }
 
     SimulatedAgent getAgent() {
-        return Objects.requireNonNull(agent, "the cluster has no control plane");
+        return agent;
+    }
+
+    SimulatedProcess getProcess() {
+        return Objects.requireNonNull(process, () -> this + " is not running");
+    }
+
+    /** Returns the runtime of the running process. */
+    NodeRuntime getRuntime() {
+        return getProcess().getRuntime();
     }
 
     RelayRouter getRelay() {
-        return Objects.requireNonNull(relay, "the cluster has no relays");
+        return getRuntime().getDispatcher().getRelay();
+    }
+
+    /** Sums over all processes of this machine. */
+    RelayCounts getRelayCounts() {
+        if (process == null) {
+            return endedRelayCounts;
+        }
+        FrameDispatcher dispatcher = getRuntime().getDispatcher();
+        return endedRelayCounts.addCounts(
+                new RelayCounts(dispatcher.getRelayedCallFrameCount(), dispatcher.getRelayedLinkFrameCount()));
     }
 
     ClusterState getState() {
-        return agent == null ? cluster.getInitialState() : agent.getState();
+        return process == null ? cluster.getInitialState() : getRuntime().getState();
     }
 
     TrafficMeter getTraffic() {
@@ -112,7 +130,21 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     boolean isRunning() {
-        return running;
+        return process != null;
+    }
+
+    boolean isRunningProcess(SimulatedProcess candidate) {
+        return process == candidate;
+    }
+
+    /** Returns whether the caller is a task of the process, and not the simulator itself. */
+    boolean isExecutingTask() {
+        return executingTask;
+    }
+
+    /** Every other node has a decoder thread, and replicas on other threads than its sockets. */
+    boolean hasSeveralLoops() {
+        return nodeId % 2 == 0;
     }
 
     /** Identifies the current process. */
@@ -162,21 +194,6 @@ final class SimulatedNode implements Clock, PeerNetwork {
         wallOffsetMs = offsetMs;
     }
 
-    @Override
-    public boolean sendFrame(int receiverNodeId, byte[] frame) {
-        return (relay != null
-                        && Frames.getType(frame) == FrameType.LOANS
-                        && relay.offerLinkFrame(receiverNodeId, frame))
-                || transmitFrame(receiverNodeId, frame);
-    }
-
-    @Override
-    public void reportUnresponsivePeer(int peerNodeId) {
-        if (relay != null) {
-            relay.reportUnresponsivePeer(peerNodeId);
-        }
-    }
-
     /** Sends frame over the direct link. */
     boolean transmitFrame(int receiverNodeId, byte[] frame) {
         if (cluster.getNetwork().refusesFrame(nodeId, receiverNodeId, frame)) {
@@ -189,30 +206,19 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     void startProcess() {
-        if (running || restartsDisabled) {
+        if (isRunning() || restartsDisabled) {
             return;
         }
         events.trace("{} starts", this);
-        running = true;
         startCount++;
         // The origin of the monotonic clock is arbitrary, and may be recent.
-        setMonotonicNs(events.drawDurationNs(1, 1e9));
-        if (agent != null) {
-            agent.startAgent();
+        setMonotonicNs(EventQueue.drawDurationNs(random, 1, 1e9));
+        process = new SimulatedProcess(cluster, this, random.split());
+        if (cluster.getOptions().runsAgents()) {
+            getRuntime().startAgent();
         } else {
-            getHosts().forEach(host -> schedule(events.drawDurationNs(0.1, 20), host::openReplica));
-        }
-        int relayFramesPerSecond = cluster.getOptions().relayFramesPerSecond();
-        if (relayFramesPerSecond > 0) {
-            SimulatedRelay host = new SimulatedRelay(cluster, this, random.split());
-            relay = new RelayRouter(nodeId, relayFramesPerSecond, host, this, random.split());
-            applyState(getState());
-        }
-    }
-
-    void applyState(ClusterState state) {
-        if (relay != null) {
-            relay.updateDirectory(state.getDirectory());
+            getRuntime().applyState(cluster.getInitialState());
+            getHosts().forEach(host -> schedule(EventQueue.drawDurationNs(random, 0.1, 20), host::openReplica));
         }
     }
 
@@ -220,13 +226,12 @@ final class SimulatedNode implements Clock, PeerNetwork {
     DiskImage copyDisk() {
         SortedMap<Integer, ReplicaImage> replicas = new TreeMap<>();
         hostsByShardId.forEach((shardId, host) -> replicas.put(shardId, host.copyFiles()));
-        return new DiskImage(
-                replicas, agent == null ? Map.of() : agent.getFileSystem().copyFiles());
+        return new DiskImage(replicas, agent.getFileSystem().copyFiles());
     }
 
     /** Replaces the data directory. The process must not be running. */
     void restoreDisk(DiskImage image) {
-        if (running) {
+        if (isRunning()) {
             throw new IllegalStateException("cannot restore the disk of " + this + " while its process is running");
         }
         events.trace(
@@ -235,9 +240,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
                 image.replicasByShardId().keySet());
         getHosts().forEach(host -> host.restoreFiles(ReplicaImage.EMPTY));
         image.replicasByShardId().forEach((shardId, replica) -> getHost(shardId).restoreFiles(replica));
-        if (agent != null) {
-            agent.getFileSystem().restoreFiles(image.agentFiles());
-        }
+        agent.getFileSystem().restoreFiles(image.agentFiles());
     }
 
     /** Empties the data directory, and formats it as a server does that finds a first-start marker. */
@@ -245,7 +248,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
         restoreDisk(DiskImage.EMPTY);
         events.trace("{} finds a first-start marker", this);
         cluster.getInitialState().getShardsOnNode(nodeId).stream()
-                .filter(shard -> agent != null || !shard.isDirectory())
+                .filter(shard -> cluster.getOptions().controlPlane() != null || !shard.isDirectory())
                 .forEach(shard -> getHost(shard.shardId()).formatAsInitialVoter());
     }
 
@@ -267,26 +270,24 @@ final class SimulatedNode implements Clock, PeerNetwork {
     /** Kills the process. A power loss also drops unsynced writes, and closes no connection. */
     void crashProcess(boolean powerLoss) {
         events.trace("{} crashes, powerLoss={}", this, powerLoss);
-        if (running && !powerLoss) {
+        if (isRunning() && !powerLoss) {
             cluster.getNetwork().closeConnections(this);
         }
-        running = false;
+        discardProcess();
         paused = false;
         armedCrash = null;
         deferredActions.clear();
         cpu.discardTasks();
-        relay = null;
-        if (agent != null) {
-            agent.stopAgent(powerLoss);
-        }
-        for (ReplicaHost host : getHosts()) {
-            host.closeReplica();
-            if (powerLoss) {
-                host.getFiles().losePower();
-            } else {
-                host.getFiles().restartProcess();
-            }
-        }
+        Consumer<MemoryFileSystem> restart = powerLoss ? MemoryFileSystem::losePower : MemoryFileSystem::restartProcess;
+        restart.accept(agent.getFileSystem());
+        getHosts().forEach(host -> restart.accept(host.getFiles()));
+    }
+
+    /** Ends the process and frees its memory, without an effect on its files or connections. */
+    void discardProcess() {
+        endedRelayCounts = getRelayCounts();
+        process = null;
+        getHosts().forEach(ReplicaHost::discardReplica);
     }
 
     /** Makes crash run within one of the next few file operations of host, or at {@link #completeArmedCrash}. */
@@ -302,7 +303,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     void pauseProcess() {
-        paused = running;
+        paused = isRunning();
     }
 
     void resumeProcess() {
@@ -320,9 +321,15 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private void runTask(Runnable action) {
         if (paused) {
             deferredActions.add(action);
-        } else if (running) {
+        } else if (isRunning()) {
             cluster.setExecutingCpu(cpu);
-            action.run();
+            boolean wasExecutingTask = executingTask;
+            executingTask = true;
+            try {
+                action.run();
+            } finally {
+                executingTask = wasExecutingTask;
+            }
         }
     }
 
@@ -338,62 +345,21 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     void receivePeerFrame(int senderNodeId, byte[] frame) {
         traffic.countFrame(nodeId, senderNodeId, frame);
-        cpu.receiveFrame(senderNodeId, frame.length, () -> {
-            FrameType type = Frames.getType(frame);
-            if (type == FrameType.RELAY) {
-                getRelay().receivePeerFrame(senderNodeId, frame);
-                return;
-            }
-            if (type == FrameType.LOANS && relay != null) {
-                relay.recordDirectLinkFrame(senderNodeId, frame);
-            }
-            routePeerFrame(senderNodeId, frame);
-        });
-    }
-
-    void routePeerFrame(int senderNodeId, byte[] frame) {
-        ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
-        if (host != null) {
-            host.receivePeerFrame(senderNodeId, frame);
-        } else if (Frames.getType(frame) == FrameType.CONTROL) {
-            getAgent().deliverInput(nodeAgent -> nodeAgent.receiveFrame(senderNodeId, frame));
-        } else if (agent == null) {
-            throw new AssertionError(this + " got a frame for shardId=" + Frames.getShardId(frame));
-        }
+        cpu.receiveFrame(
+                senderNodeId,
+                frame.length,
+                () -> getRuntime().getDispatcher().receivePeerFrame(senderNodeId, null, frame));
     }
 
     /** As on a socket, the close follows the peer's last frames. */
     void handlePeerDisconnect(int peerNodeId) {
-        cpu.receiveFrame(peerNodeId, 0, () -> {
-            getHosts().forEach(host -> host.deliverInput(replica -> replica.handlePeerDisconnect(peerNodeId)));
-            if (relay != null) {
-                relay.handlePeerDisconnect(peerNodeId);
-            }
-        });
+        cpu.receiveFrame(peerNodeId, 0, () -> getRuntime().getDispatcher().handlePeerDisconnect(peerNodeId));
     }
 
+    /** Returns null unless the process runs in a cluster with a relay threshold. */
     @Nullable
     RelayRouter findRelay() {
-        return relay;
-    }
-
-    void routeClientFrame(ClientConnection connection, byte[] frame) {
-        FrameType type = Frames.getType(frame);
-        ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
-        if (type == FrameType.HELLO || type == FrameType.DIRECTORY_REQUEST) {
-            connection.sendFrame(getState().getDirectory().encodeFrame());
-        } else if (host != null && host.findReplica() != null) {
-            host.deliverInput(replica -> replica.receiveClientFrame(connection, frame));
-        } else {
-            CallError error = new CallError(
-                    ErrorCode.UNAVAILABLE,
-                    Outcome.NOT_APPLIED,
-                    "the replica is not open",
-                    0,
-                    Frames.NO_NODE,
-                    getState().getVersion());
-            connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
-        }
+        return isRunning() && cluster.getOptions().relayFramesPerSecond() > 0 ? getRelay() : null;
     }
 
     @Override

@@ -125,8 +125,8 @@ public final class Simulation {
                 faultCount,
                 backups == null ? 0 : backups.getBackupCount(),
                 cluster.getLatestState().getVersion(),
-                cluster.getRelayCounts().callFrameCount,
-                cluster.getRelayCounts().linkFrameCount,
+                cluster.getRelayCounts().callFrameCount(),
+                cluster.getRelayCounts().linkFrameCount(),
                 sumEarlyGrants(EarlyGrantStatus::earlyGrantCount),
                 sumEarlyGrants(EarlyGrantStatus::restoredLoanCount));
     }
@@ -243,8 +243,9 @@ public final class Simulation {
     void runLivenessPhase() {
         runWithChecks(random.nextInt(1000));
         trafficEnabled = false;
-        // By then every delayed frame has arrived, and every replica is open.
+        // By then every delayed frame has arrived.
         runWithChecks(SETTLE_TIME_MS);
+        cluster.waitForReopenings();
         cluster.getShards().forEach(SimulatedShard::recoverIfDamagedReplicaIsExcluded);
         if (operator != null) {
             operator.waitUntilSettled();

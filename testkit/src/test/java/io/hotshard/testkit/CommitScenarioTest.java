@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
-import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
@@ -81,10 +80,11 @@ final class CommitScenarioTest {
         // The followers hold the write, but have yet to learn that it is committed.
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
         scenario.crashLeader(HOME);
-        ReplicaHost successor = scenario.getHosts(HOME).get(1);
-        HeldFrames responses = scenario.network.holdFrames(frame ->
-                frame.isReplicationOf(HOME) && successor.findStatus().replica().role() == Role.LEADER);
+        SimulatedShard shard = scenario.cluster.getShard(HOME);
+        HeldFrames responses =
+                scenario.network.holdFrames(frame -> frame.isReplicationOf(HOME) && shard.findLeader() != null);
         responses.waitForFrames(1);
+        ReplicaHost successor = shard.findLeader();
         DirectCall read = scenario.createCall(READ, HOME, counter).sendTo(successor);
         scenario.runForRoundTrip();
         assertFalse(read.isAnswered());

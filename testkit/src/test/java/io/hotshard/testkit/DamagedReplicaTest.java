@@ -138,8 +138,14 @@ final class DamagedReplicaTest {
         scenario.checkConvergence();
     }
 
-    @Test
-    void keepsRowsInMemoryIfFilesOfMajorityAreRemoved() throws IOException {
+    /** The counts cover one interval between checkpoints, late in which an incremental one could free a segment. */
+    @ParameterizedTest(name = "extraWriteCount={0}")
+    @ValueSource(ints = {0, 3, 6, 9, 12, 15, 18, 21})
+    void keepsRowsInMemoryIfFilesOfMajorityAreRemoved(int extraWriteCount) throws IOException {
+        for (int count = 0; count < extraWriteCount; count++) {
+            incrementCounter();
+            scenario.cluster.runFor(500);
+        }
         List<ReplicaHost> followers = scenario.getHosts(HOME).stream()
                 .filter(host -> host != scenario.getLeader(HOME))
                 .toList();

@@ -210,7 +210,7 @@ final class RelayScenarioTest {
     void keepsFewFastClientsDirect() {
         startCluster(8);
         startBuyers(8);
-        assertEquals(0, cluster.getRelayCounts().callFrameCount);
+        assertEquals(0, cluster.getRelayCounts().callFrameCount());
     }
 
     @ParameterizedTest(name = "nodeCount={0} pauses={1}")

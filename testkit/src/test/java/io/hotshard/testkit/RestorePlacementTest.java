@@ -8,7 +8,6 @@ import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.hotshard.cluster.ControlOptions;
-import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
@@ -56,7 +55,7 @@ final class RestorePlacementTest {
         isolatePartition(2);
         addReservedNodes(source, 6, 8);
         isolatePartition(3);
-        joinMemoryBudgets(source);
+
         fillPartition(1, rowsPerNode / 2);
         fillPartition(2, rowsPerNode / 2);
         fillPartition(3, rowsPerNode);
@@ -66,7 +65,6 @@ final class RestorePlacementTest {
                 new ScriptedCommand(target.cluster, Interceptor.NONE), backup.backup(), BackupOptions.DEFAULT);
         restorer.createShards(
                 LongStream.of(1, 2, 3).mapToObj(RestorableCluster::getPartition).toList(), _ -> {});
-        joinMemoryBudgets(target);
 
         assertDoesNotThrow(() -> restorer.restoreCluster(_ -> {}, Progress.NONE));
 
@@ -85,13 +83,6 @@ final class RestorePlacementTest {
             var command = new CounterApplication.Command(
                     partitionId, List.of(new CounterId(partitionId, key)), "x".repeat(ROW_BYTES));
             source.cluster.getRequests().executeRequest(INCREMENT, command);
-        }
-    }
-
-    private static void joinMemoryBudgets(ControlledCluster test) {
-        for (SimulatedNode node : test.cluster.getNodes()) {
-            RowMemoryBudget budget = new RowMemoryBudget(ROW_MEMORY_BYTES);
-            node.getHosts().forEach(host -> host.deliverInput(replica -> replica.joinMemoryBudget(budget)));
         }
     }
 

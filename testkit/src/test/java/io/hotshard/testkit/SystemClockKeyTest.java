@@ -13,7 +13,6 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -21,6 +20,9 @@ import org.opentest4j.AssertionFailedError;
 /** The key of a borrowed row comes from the system clock, so the call cannot commit. Times are simulated. */
 final class SystemClockKeyTest {
     private static final int DURATION_MS = 5_000;
+
+    /** The ratio of the call counts differs by about two percentage points between seeds, so the counts are summed. */
+    private static final int SEED_COUNT = 10;
 
     private final TransactionFunction<Command, Counts> appendWithClockKey = CounterApplication.defineFunction(
                     "appendWithClockKey")
@@ -30,17 +32,7 @@ final class SystemClockKeyTest {
                 return Result.ok(new Counts(List.of()));
             });
 
-    @AutoClose
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            1,
-            new CatalogUpdateTest.Version(List.of(COUNTERS), List.of(INCREMENT, appendWithClockKey)),
-            new ClusterOptions(
-                    3, 2, 3, 1, 2, 4, ClusterOptions.createUnreplicated(1).shardOptions()));
-
-    private final Requests requests = cluster.getRequests();
-    private final long homeId = findPartitionId(Scenario.HOME);
-    private final Command arguments =
-            new Command(homeId, List.of(new CounterId(homeId, 0)), "", findPartitionId(Scenario.OWNER));
+    private SimulatedCluster cluster;
 
     @Test
     void servesHomePartitionBesideOneCall() {
@@ -56,28 +48,51 @@ final class SystemClockKeyTest {
     }
 
     private void assertLocalCallsContinue(int remoteCallIntervalMs) {
-        cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
-        int baselineCallCount = countSequentialCalls();
-        for (int delayMs = 0; delayMs < DURATION_MS; delayMs += remoteCallIntervalMs) {
-            cluster.getEvents().schedule(delayMs * EventQueue.MS, () -> {
-                var _ = requests.submitCall(
-                        appendWithClockKey, arguments, requests.createRequestId(appendWithClockKey));
-            });
+        int baselineCallCount = 0;
+        int callCount = 0;
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            try (SimulatedCluster started = startCluster(seed)) {
+                cluster = started;
+                long homeId = findPartitionId(Scenario.HOME);
+                Command arguments =
+                        new Command(homeId, List.of(new CounterId(homeId, 0)), "", findPartitionId(Scenario.OWNER));
+                baselineCallCount += countSequentialCalls(arguments);
+                scheduleRemoteCalls(arguments, remoteCallIntervalMs);
+                callCount += countSequentialCalls(arguments);
+            }
         }
-
-        int callCount = countSequentialCalls();
 
         assertTrue(
                 callCount > baselineCallCount * 3 / 4,
                 "callCount=" + callCount + ", baselineCallCount=" + baselineCallCount);
     }
 
+    private SimulatedCluster startCluster(long seed) {
+        SimulatedCluster started = new SimulatedCluster(
+                seed,
+                new CatalogUpdateTest.Version(List.of(COUNTERS), List.of(INCREMENT, appendWithClockKey)),
+                new ClusterOptions(
+                        3, 2, 3, 1, 2, 4, ClusterOptions.createUnreplicated(1).shardOptions()));
+        started.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        return started;
+    }
+
+    private void scheduleRemoteCalls(Command arguments, int intervalMs) {
+        Requests requests = cluster.getRequests();
+        for (int delayMs = 0; delayMs < DURATION_MS; delayMs += intervalMs) {
+            cluster.getEvents().schedule(delayMs * EventQueue.MS, () -> {
+                var _ = requests.submitCall(
+                        appendWithClockKey, arguments, requests.createRequestId(appendWithClockKey));
+            });
+        }
+    }
+
     /** Returns how many local calls commit in DURATION_MS. */
-    private int countSequentialCalls() {
+    private int countSequentialCalls(Command arguments) {
         long endMs = cluster.getEvents().getWallTimeMs() + DURATION_MS;
         int callCount = 0;
         for (; cluster.getEvents().getWallTimeMs() < endMs; callCount++) {
-            requests.executeRequest(INCREMENT, arguments);
+            cluster.getRequests().executeRequest(INCREMENT, arguments);
         }
         return callCount;
     }

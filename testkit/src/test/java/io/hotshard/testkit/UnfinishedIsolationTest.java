@@ -15,9 +15,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ControlOptions;
-import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.RangeStatus;
@@ -26,7 +24,6 @@ import io.hotshard.testkit.CounterApplication.Counts;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +43,9 @@ final class UnfinishedIsolationTest {
     private static final int SOURCE_SHARD_ID = 0;
     private static final int OTHER_SHARD_ID = 1;
     private static final int KIB = 1024;
-    private static final long ROW_MEMORY_BYTES = 48L * KIB * KIB;
+    /** Each node holds the source and the destination of a move, and so a partition of 24 MB twice. */
+    private static final long ROW_MEMORY_BYTES = 56L * KIB * KIB;
+
     private static final int LARGE_PADDING_LENGTH = 60_000;
 
     @AutoClose
@@ -64,8 +63,7 @@ final class UnfinishedIsolationTest {
 
     @Test
     void refusesNoInsertForPartitionThatDoesNotFitTwice() {
-        Runnable shareBudgets = createBudgetSharing();
-        shareBudgets.run();
+
         for (int key = 0; getRowMemoryBytes(SOURCE_SHARD_ID) < 0.6 * ROW_MEMORY_BYTES; key++) {
             submitIncrement(partitionId, key, LARGE_PADDING_LENGTH).get().requireResult();
         }
@@ -77,7 +75,7 @@ final class UnfinishedIsolationTest {
         test.runCommand(0, createIsolation());
         Set<String> refusals = new TreeSet<>();
         for (int key = 1; key <= 1000; key++) {
-            shareBudgets.run();
+
             var command =
                     new CounterApplication.Command(otherPartitionId, List.of(new CounterId(otherPartitionId, key)), "");
             DirectCall call = new DirectCall(cluster, INCREMENT, command, requests.createRequestId(INCREMENT))
@@ -333,19 +331,6 @@ final class UnfinishedIsolationTest {
 
     private Command createIsolation() {
         return new Command.Isolate(RestorableCluster.getPartition(partitionId));
-    }
-
-    /** Returns an action that makes each newly opened replica join its node's budget, as a server does. */
-    private Runnable createBudgetSharing() {
-        List<RowMemoryBudget> budgets = cluster.getNodes().stream()
-                .map(_ -> new RowMemoryBudget(ROW_MEMORY_BYTES))
-                .toList();
-        Set<ShardReplica> joinedReplicas = new HashSet<>();
-        return () -> cluster.getNodes().stream()
-                .flatMap(node -> node.getHosts().stream())
-                .filter(host -> host.findReplica() != null && joinedReplicas.add(host.findReplica()))
-                .forEach(host -> host.deliverInput(replica ->
-                        replica.joinMemoryBudget(budgets.get(host.getNode().getNodeId()))));
     }
 
     private Supplier<CallOutcome<Counts>> submitIncrement(long homeId, long key, int paddingLength) {

@@ -2,6 +2,7 @@ package io.hotshard.server.node;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.client.net.FrameDecoder;
+import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.FrameType;
@@ -35,19 +36,21 @@ final class Authenticator {
     private final SecretProof secretProof;
     private final long helloTimeoutMs;
 
-    private final FrameRouter router;
+    private final FrameDispatcher dispatcher;
+    private final DirectoryPublisher directoryPublisher;
     private final PeerLinks peers;
     private final ConnectionLimit clientLimit;
     private final UnsentByteLimit unsentByteLimit;
 
-    Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers, HeapBudget heapBudget) {
+    Authenticator(NodeConfig config, ServerPlatform platform, HeapBudget heapBudget) {
         this.identity = config.getIdentity();
         this.credentials = config.credentials();
         this.secretProof = new SecretProof(config);
         this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
 
-        this.router = router;
-        this.peers = peers;
+        this.dispatcher = platform.getRuntime().getDispatcher();
+        this.directoryPublisher = platform.getDirectoryPublisher();
+        this.peers = platform.getPeers();
         this.unsentByteLimit =
                 new UnsentByteLimit(Math.min(MAX_UNSENT_BYTES, heapBudget.getLimitBytes(HeapPool.CLIENT_REPLIES)));
         this.clientLimit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
@@ -110,8 +113,8 @@ final class Authenticator {
                 Sockets.configureClientConnection(channel);
                 connection.joinLimit(unsentByteLimit);
                 connection.setAdministrator(administrator);
-                router.subscribeToDirectory(connection);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, router, peers.getRelay()));
+                directoryPublisher.addSubscriber(connection);
+                channel.pipeline().replace(this, null, new ClientHandler(connection, dispatcher));
                 FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
                 channel.pipeline().addLast(partialFrameLimit.createHandler(decoder::getBufferedBytes));
             }

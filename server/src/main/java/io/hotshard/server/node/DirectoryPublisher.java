@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.Directory;
 import java.util.List;
 import java.util.Set;
@@ -11,18 +12,19 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class DirectoryPublisher {
     private final Set<Connection> subscribers = ConcurrentHashMap.newKeySet();
-    private List<Integer> servingNodeIds = List.of();
-    private volatile byte[] frame = {};
+    private final FrameDispatcher dispatcher;
+    private List<Integer> servingNodeIds;
 
-    byte[] getFrame() {
-        return frame;
+    DirectoryPublisher(FrameDispatcher dispatcher, Directory directory) {
+        this.dispatcher = dispatcher;
+        this.servingNodeIds = directory.getServingNodeIds();
     }
 
+    /** The dispatcher must have directory already. */
     void publishDirectory(Directory directory) {
-        frame = directory.encodeFrame();
         if (!servingNodeIds.equals(directory.getServingNodeIds())) {
             servingNodeIds = directory.getServingNodeIds();
-            subscribers.forEach(connection -> connection.sendFrame(frame));
+            subscribers.forEach(connection -> connection.sendFrame(dispatcher.getDirectoryFrame()));
         }
     }
 
@@ -30,6 +32,6 @@ final class DirectoryPublisher {
     void addSubscriber(Connection connection) {
         subscribers.add(connection);
         var _ = connection.getChannel().closeFuture().addListener(_ -> subscribers.remove(connection));
-        connection.sendFrame(frame);
+        connection.sendFrame(dispatcher.getDirectoryFrame());
     }
 }

@@ -1,7 +1,10 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
@@ -10,8 +13,12 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.DroppedFrames;
+import io.hotshard.cluster.node.NodeRuntime;
+import io.hotshard.cluster.node.ReplicaLifecycle;
+import io.hotshard.cluster.node.SettingListener;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
 import io.hotshard.server.application.ExecutionGuard;
@@ -32,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,16 +55,15 @@ public final class Node implements AutoCloseable {
             ClientOptions.DEFAULT.timeout().plusSeconds(1);
 
     private final NodeConfig config;
-    private final AgentHost agent;
+    private final ServerPlatform platform;
     private final NodeLoops loops;
-    private final FrameRouter router;
+    private final NodeRuntime runtime;
     private final PeerLinks peers;
     private final Authenticator authenticator;
     private final Listeners listeners;
     private final HttpAdmission httpAdmission;
     private final HttpCallMonitor httpCallMonitor = new HttpCallMonitor();
     private final BooleanSupplier warmingUp;
-    private volatile Catalog catalog;
     private volatile boolean draining;
 
     private Node(
@@ -68,20 +75,20 @@ public final class Node implements AutoCloseable {
             BooleanSupplier warmingUp)
             throws IOException {
         this.config = config;
-        this.catalog = catalog;
         this.warmingUp = warmingUp;
+        HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
         this.loops = new NodeLoops(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
         try {
-            this.agent = new AgentHost(name, config, data, loops, tls, () -> this.catalog, warmingUp);
+            this.platform = new ServerPlatform(name, config, data, loops, tls, catalog, heapBudget, warmingUp);
         } catch (IOException | RuntimeException e) {
             loops.stopLoops();
             throw e;
         }
-        this.router = agent.getRouter();
-        this.peers = agent.getPeers();
-        this.authenticator = new Authenticator(config, router, peers, agent.getHeapBudget());
+        this.runtime = platform.getRuntime();
+        this.peers = platform.getPeers();
+        this.authenticator = new Authenticator(config, platform, heapBudget);
         this.httpAdmission = new HttpAdmission(
-                new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), agent.getHeapBudget());
+                new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), heapBudget);
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
     }
 
@@ -102,7 +109,7 @@ public final class Node implements AutoCloseable {
             throw e;
         }
         node.peers.probeOwnAddress(config.getAddress());
-        node.agent.startAgent();
+        node.runtime.startAgent();
         return node;
     }
 
@@ -123,7 +130,7 @@ public final class Node implements AutoCloseable {
 
     /** Returns the recent call rate of all shards that this node leads. */
     public long getLeaderCallsPerSecond() {
-        return agent.getLeaderCallsPerSecond();
+        return platform.getLeaderCallsPerSecond();
     }
 
     public HttpCallMonitor getHttpCallMonitor() {
@@ -137,39 +144,42 @@ public final class Node implements AutoCloseable {
 
     /** Returns the node's cached copy of the directory's content. */
     public ClusterState getClusterState() {
-        return agent.getState();
+        return runtime.getState();
     }
 
     /** Sends command to the controller. The result is the version of the cluster state that reflects it. */
     public CompletableFuture<Long> submitCommand(Command command) {
-        return agent.submitCommand(command);
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        runtime.submitCommand(command, (version, error) -> {
+            if (error == null) {
+                result.complete(version);
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
+        return result;
     }
 
     /** Gives listener the current value of a cluster-wide setting, if it has one, and each later value. */
     public void addSettingListener(String settingName, SettingListener listener) {
-        agent.addSettingListener(settingName, listener);
+        runtime.addSettingListener(settingName, listener);
     }
 
     /** Switches the replicas of data shards, present and future, to newCatalog, and then runs onUpdated. */
     public void updateCatalog(Catalog newCatalog, Runnable onUpdated) {
-        catalog = newCatalog;
-        var _ = CompletableFuture.allOf(router.getReplicas().stream()
-                        .filter(replica -> replica.getShardId() != DirectoryShard.SHARD_ID)
-                        .map(replica -> replica.updateCatalog(newCatalog))
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenRun(onUpdated);
+        runtime.updateCatalog(newCatalog, onUpdated);
     }
 
     public Catalog getCatalog() {
-        return catalog;
+        return runtime.getCatalog();
     }
 
     public InjectedFaults getInjectedFaults() {
-        return agent.getFaults();
+        return platform.getFaults();
     }
 
     public DroppedFrames getDroppedFrames() {
-        return router.getDroppedFrames();
+        return runtime.getDispatcher().getDroppedFrames();
     }
 
     public boolean isDraining() {
@@ -177,9 +187,9 @@ public final class Node implements AutoCloseable {
     }
 
     public CompletableFuture<NodeStatus> collectStatus() {
-        List<ReplicaHost> replicas = router.getReplicas();
+        List<ReplicaLifecycle> replicas = runtime.getReplicas();
         List<CompletableFuture<ShardStatus>> reports = replicas.stream()
-                .map(replica -> replica.submitAction(ShardReplica::getStatus))
+                .map(replica -> submitAction(replica, ShardReplica::getStatus))
                 .toList();
         return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> createStatus(replicas, reports));
@@ -187,30 +197,44 @@ public final class Node implements AutoCloseable {
 
     /** Runs command on the thread of a replica. The future fails with UNAVAILABLE if the replica is not open. */
     public CompletableFuture<?> submitCommand(int shardId, Consumer<ShardReplica> command) {
-        return getReplica(shardId).submitAction(replica -> {
+        return submitAction(getReplica(shardId), replica -> {
             command.accept(replica);
             return replica;
         });
     }
 
-    /** See {@link ReplicaHost#abandonIncompleteReplica}. */
+    /** See {@link ReplicaLifecycle#abandonIncompleteReplica}. */
     public CompletableFuture<?> abandonIncompleteReplica(int shardId) {
-        return getReplica(shardId).abandonIncompleteReplica();
+        ReplicaLifecycle replica = getReplica(shardId);
+        return submitAction(replica, _ -> {
+            replica.abandonIncompleteReplica();
+            return replica;
+        });
     }
 
-    private ReplicaHost getReplica(int shardId) {
-        ReplicaHost host = router.findReplica(shardId);
-        if (host == null) {
+    /** The future fails with UNAVAILABLE if the replica is not open, or if action throws. */
+    static <T> CompletableFuture<T> submitAction(ReplicaLifecycle lifecycle, Function<ShardReplica, T> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        lifecycle.submitAction(
+                replica -> result.complete(action.apply(replica)),
+                reason -> result.completeExceptionally(
+                        new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, reason)));
+        return result;
+    }
+
+    private ReplicaLifecycle getReplica(int shardId) {
+        ReplicaLifecycle replica = runtime.findReplica(shardId);
+        if (replica == null) {
             throw new InvalidArgumentException("nodeId=" + config.nodeId() + " has no replica of shardId=" + shardId);
         }
-        return host;
+        return replica;
     }
 
     /** Hands over all leaderships within drainTimeoutMs. Then refuses new HTTP calls, and answers the others. */
     public void drainNode() {
         draining = true;
-        for (ReplicaHost replica : router.getReplicas()) {
-            agent.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
+        for (ReplicaLifecycle replica : runtime.getReplicas()) {
+            runtime.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
         }
         long timeoutMs = config.getSetting(Setting.DRAIN_TIMEOUT_MS);
         // A blocked loop gives no status.
@@ -239,11 +263,11 @@ public final class Node implements AutoCloseable {
     public void close() {
         peers.stopDialing();
         listeners.closeAll();
-        agent.stopAgent();
+        platform.stopRuntime();
         loops.stopLoops();
     }
 
-    private NodeStatus createStatus(List<ReplicaHost> replicas, List<CompletableFuture<ShardStatus>> reports) {
+    private NodeStatus createStatus(List<ReplicaLifecycle> replicas, List<CompletableFuture<ShardStatus>> reports) {
         List<ShardStatus> shards = new ArrayList<>();
         List<ClosedShard> closedShards = new ArrayList<>();
         for (int index = 0; index < reports.size(); index++) {
@@ -260,6 +284,7 @@ public final class Node implements AutoCloseable {
                 .map(ShardRecord::shardId)
                 .filter(shardId -> replicas.stream().noneMatch(replica -> replica.getShardId() == shardId))
                 .forEach(shardId -> closedShards.add(new ClosedShard(shardId, "being created")));
+        Catalog catalog = getCatalog();
         List<String> partitionKinds = Stream.concat(
                         catalog.getTables().stream().map(Table::getPartitionKind),
                         catalog.getFunctions().stream().map(TransactionFunction::getHomeKind))
@@ -273,12 +298,12 @@ public final class Node implements AutoCloseable {
                 warmingUp.getAsBoolean(),
                 authenticator.getClientCount(),
                 peers.listConnectedNodeIds(),
-                peers.getRelay().getRelayNodeIds(),
+                runtime.getDispatcher().getRelay().getRelayNodeIds(),
                 partitionKinds,
                 shards,
                 closedShards,
                 ExecutionGuard.describeQuarantines(catalog),
-                agent.getHotPartitions(),
+                runtime.getHotPartitions(),
                 httpCallMonitor.getCounts());
     }
 

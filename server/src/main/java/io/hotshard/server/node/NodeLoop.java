@@ -31,7 +31,7 @@ final class NodeLoop implements Executor {
 
     private final ManualIoEventLoop eventLoop;
     private final Thread thread;
-    private final List<ReplicaHost> replicas = new ArrayList<>();
+    private final List<LoopReplicaDriver> replicas = new ArrayList<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
 
     private volatile long taskBudgetNs = TASK_BUDGET_NS;
@@ -74,14 +74,12 @@ final class NodeLoop implements Executor {
     }
 
     /** Loop thread only. */
-    void addReplica(ReplicaHost replica) {
-        if (!replicas.contains(replica)) {
-            replicas.add(replica);
-        }
+    void addReplica(LoopReplicaDriver replica) {
+        replicas.add(replica);
     }
 
     /** Loop thread only, in a task. */
-    void removeReplica(ReplicaHost replica) {
+    void removeReplica(LoopReplicaDriver replica) {
         replicas.remove(replica);
     }
 
@@ -115,7 +113,7 @@ final class NodeLoop implements Executor {
     private void pollReplicas() {
         long nowNs = SystemClock.INSTANCE.getMonotonicNs();
         for (int index = 0; index < replicas.size(); index++) {
-            ReplicaHost replica = replicas.get(index);
+            LoopReplicaDriver replica = replicas.get(index);
             if (replica.getPollDeadlineNs() <= nowNs) {
                 replica.pollReplica();
             }

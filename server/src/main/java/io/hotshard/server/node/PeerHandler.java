@@ -1,24 +1,22 @@
 package io.hotshard.server.node;
 
 import io.hotshard.client.net.ConnectionFailures;
+import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
-import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.ChannelHandlerContext;
 
 /** Receives the frames of one authenticated connection to a peer. */
 final class PeerHandler extends FrameHandler {
     private final PeerLink link;
-    private final FrameRouter router;
-    private final RelayRouter relay;
+    private final FrameDispatcher dispatcher;
     private String closeReason = "the connection closed";
 
-    PeerHandler(Connection connection, PeerLink link, FrameRouter router, RelayRouter relay) {
+    PeerHandler(Connection connection, PeerLink link, FrameDispatcher dispatcher) {
         super(connection);
         this.link = link;
-        this.router = router;
-        this.relay = relay;
+        this.dispatcher = dispatcher;
     }
 
     @Override
@@ -27,18 +25,11 @@ final class PeerHandler extends FrameHandler {
         if (link.isPartitioned()) {
             return;
         }
-        if (type == FrameType.REPLICATION || type == FrameType.LOANS || type == FrameType.CONTROL) {
-            if (type == FrameType.LOANS) {
-                relay.recordDirectLinkFrame(link.getPeerNodeId(), frame);
-            }
-            router.routePeerFrame(link.getPeerNodeId(), connection, frame);
-        } else if (type == FrameType.RELAY) {
-            relay.receivePeerFrame(link.getPeerNodeId(), frame);
-        } else if (type == FrameType.CONNECTION_ERROR) {
+        if (type == FrameType.CONNECTION_ERROR) {
             closeReason = CallError.decode(Frames.readBody(frame)).message();
             connection.closeNow();
         } else {
-            throw createTypeError(type, "a frame that a node sends now");
+            dispatcher.receivePeerFrame(link.getPeerNodeId(), connection, frame);
         }
     }
 

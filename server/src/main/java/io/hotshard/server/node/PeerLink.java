@@ -1,11 +1,12 @@
 package io.hotshard.server.node;
 
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.node.DoublingDelay;
+import io.hotshard.cluster.node.DroppedFrames.Reason;
+import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;
-import io.hotshard.server.node.DroppedFrames.Reason;
-import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,13 +36,12 @@ final class PeerLink {
     private final boolean prefersDialed;
     private final NodeLoop loop;
     private final PeerDialer dialer;
-    private final FrameRouter router;
-    private final RelayRouter relay;
+    private final FrameDispatcher dispatcher;
     private final PeerSendLimit.Account account;
     private final InjectedFaults faults;
     private final long idleCheckIntervalMs;
     private final Logger logger;
-    private final Backoff dialBackoff = new Backoff(5, 250);
+    private final DoublingDelay dialBackoff = new DoublingDelay(5, 250);
     /** The frames that wait for a connection. */
     private final List<byte[][]> pendingFrames = new ArrayList<>();
 
@@ -64,8 +64,7 @@ final class PeerLink {
             int peerNodeId,
             NodeLoop loop,
             PeerDialer dialer,
-            FrameRouter router,
-            RelayRouter relay,
+            FrameDispatcher dispatcher,
             PeerSendLimit sendLimit,
             InjectedFaults faults,
             long idleCheckIntervalMs,
@@ -77,8 +76,7 @@ final class PeerLink {
         this.prefersDialed = nodeId < peerNodeId;
         this.loop = loop;
         this.dialer = dialer;
-        this.router = router;
-        this.relay = relay;
+        this.dispatcher = dispatcher;
         this.account = sendLimit.openAccount();
         this.faults = faults;
     }
@@ -134,9 +132,9 @@ final class PeerLink {
         int frameBytes = Frames.countBytes(parts);
         Connection connection = findActiveConnection();
         if (isPartitioned()) {
-            router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, 1);
+            dispatcher.getDroppedFrames().countFrames(Reason.NO_CONNECTION, 1);
         } else if (isCongested(frameBytes)) {
-            router.getDroppedFrames().countFrames(Reason.SEND_QUEUE_FULL, 1);
+            dispatcher.getDroppedFrames().countFrames(Reason.SEND_QUEUE_FULL, 1);
         } else if (connection == null) {
             pendingFrames.add(parts);
             pendingBytes.addAndGet(frameBytes);
@@ -170,7 +168,7 @@ final class PeerLink {
         if (accepted != null) {
             // The peer dials only when it has no connection, so the old one is half-open.
             accepted.closeNow();
-            reportDisconnect();
+            dispatcher.handlePeerDisconnect(peerNodeId);
         }
         accepted = connection;
         startUsing(connection);
@@ -195,7 +193,7 @@ final class PeerLink {
         if (findActiveConnection() == null) {
             // The probes of a removed node normally fail.
             if (peer == null || !peer.isRemoved()) {
-                router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, pendingFrames.size());
+                dispatcher.getDroppedFrames().countFrames(Reason.NO_CONNECTION, pendingFrames.size());
             }
             clearPendingFrames();
             reportFailure(reason);
@@ -220,7 +218,7 @@ final class PeerLink {
         connection
                 .getChannel()
                 .pipeline()
-                .replace(FrameHandler.class, null, new PeerHandler(connection, this, router, relay));
+                .replace(FrameHandler.class, null, new PeerHandler(connection, this, dispatcher));
         Sockets.configurePeerConnection(connection.getChannel());
         dialBackoff.resetDelay();
         if (!loggedFailure.isEmpty()) {
@@ -229,7 +227,7 @@ final class PeerLink {
         }
         pendingFrames.forEach(parts -> connection.writePeerFrame(parts, account));
         clearPendingFrames();
-        relay.handlePeerConnect(peerNodeId);
+        dispatcher.handlePeerConnect(peerNodeId);
         scheduleIdleCheck(connection);
     }
 
@@ -246,16 +244,11 @@ final class PeerLink {
         loop.getEventLoop().schedule(check, idleCheckIntervalMs, TimeUnit.MILLISECONDS);
     }
 
-    private void reportDisconnect() {
-        router.reportPeerDisconnect(peerNodeId);
-        relay.handlePeerDisconnect(peerNodeId);
-    }
-
     private void reportFailure(String reason) {
         if (dialer.isStopped()) {
             return;
         }
-        reportDisconnect();
+        dispatcher.handlePeerDisconnect(peerNodeId);
         if (!reason.equals(loggedFailure)) {
             loggedFailure = reason;
             logger.info("No connection to nodeId={}: {}", peerNodeId, reason);

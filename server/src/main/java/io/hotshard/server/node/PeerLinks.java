@@ -1,30 +1,31 @@
 package io.hotshard.server.node;
 
-import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
-import io.hotshard.client.net.SystemClock;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.DroppedFrames;
+import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.cluster.node.NodeTransport;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
-import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
-import io.hotshard.server.config.Setting;
 import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayAssignment;
-import io.hotshard.transport.relay.RelayRouter;
+import io.hotshard.transport.relay.RelayHost;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The links from this node to all others. Thread-safe. */
-final class PeerLinks implements PeerNetwork {
+final class PeerLinks implements NodeTransport {
     private static final long MAX_HANDED_OFF_BYTES = 4L * Frames.MAX_NODE_FRAME_BYTES;
 
     private final AtomicLong handedOffBytes = new AtomicLong();
@@ -42,9 +43,9 @@ final class PeerLinks implements PeerNetwork {
     private final int nodeId;
     private final LocalProcess process;
     private final NodeLoop loop;
-    private final FrameRouter router;
+    private final NodeLoop clientLoop;
+    private final Supplier<FrameDispatcher> dispatcher;
     private final PeerDialer dialer;
-    private final RelayRouter relay;
     private final InjectedFaults faults;
     private final Logger logger;
     /** Indexed by node ID, and filled on demand by the peer loop. */
@@ -52,31 +53,22 @@ final class PeerLinks implements PeerNetwork {
     /** Completes on the peer loop once the links have their addresses. */
     private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
+    /** dispatcher is not called during the construction, since the dispatcher is created with these links. */
     PeerLinks(
             String nodeName,
             NodeConfig config,
             @Nullable NodeTls tls,
             NodeLoops loops,
-            FrameRouter router,
-            Supplier<Catalog> catalog,
+            Supplier<FrameDispatcher> dispatcher,
             InjectedFaults faults) {
         this.nodeId = config.nodeId();
         this.process = new LocalProcess(config);
         this.loop = loops.getPeerLoop();
-        this.router = router;
+        this.clientLoop = loops.getClientLoops().getFirst();
+        this.dispatcher = dispatcher;
         this.faults = faults;
         this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
-        this.relay = new RelayRouter(
-                nodeId,
-                config.getIntSetting(Setting.RELAY_FRAMES_PER_SECOND),
-                new NodeRelay(loops, this::sendDirectly, router, catalog),
-                SystemClock.INSTANCE,
-                new SplittableRandom(process.getProcessId()));
         this.dialer = new PeerDialer(config, tls, loop, process, InetAddress::getAllByName);
-    }
-
-    RelayRouter getRelay() {
-        return relay;
     }
 
     /**
@@ -84,7 +76,6 @@ final class PeerLinks implements PeerNetwork {
      * and to those that it needs during the sale of an isolated partition.
      */
     void applyState(ClusterState state) {
-        relay.updateDirectory(state.getDirectory());
         Stream<Integer> replicaPeerIds =
                 state.getShardsOnNode(nodeId).stream().flatMap(shard -> shard.replicas().getNodeIds().stream());
         Stream<Integer> relayPeerIds = state.getDataShards().stream()
@@ -135,45 +126,57 @@ final class PeerLinks implements PeerNetwork {
     }
 
     @Override
-    public boolean sendFrame(int peerNodeId, byte[] frame) {
-        if (peerNodeId == nodeId) {
-            router.routePeerFrame(nodeId, null, frame);
-            return true;
+    public RelayHost.Driver createClientDriver(LongSupplier poll) {
+        return new LoopDriver(clientLoop, poll);
+    }
+
+    @Override
+    public RelayHost.Driver createPeerDriver(LongSupplier poll) {
+        return new LoopDriver(loop, poll);
+    }
+
+    @Override
+    public void handleMalformedFrame(@Nullable ClientConnection source, MalformedDataException error) {
+        if (source instanceof Connection socket) {
+            socket.closeForException(error);
         }
-        return (Frames.getType(frame) == FrameType.LOANS && relay.offerLinkFrame(peerNodeId, frame))
-                || sendDirectly(peerNodeId, frame);
+    }
+
+    @Override
+    public boolean sendFrame(int peerNodeId, byte[] frame) {
+        if (peerNodeId != nodeId) {
+            return sendToPeer(peerNodeId, frame);
+        }
+        if (Frames.getType(frame) == FrameType.RELAY) {
+            loop.execute(() -> dispatcher.get().receivePeerFrame(nodeId, null, frame));
+        } else {
+            dispatcher.get().queueLocalFrame(frame);
+        }
+        return true;
     }
 
     @Override
     public boolean sendFrameParts(int peerNodeId, byte[][] parts) {
-        return peerNodeId == nodeId ? sendFrame(peerNodeId, Frames.joinParts(parts)) : sendDirectly(peerNodeId, parts);
+        return peerNodeId == nodeId ? sendFrame(peerNodeId, Frames.joinParts(parts)) : sendToPeer(peerNodeId, parts);
     }
 
-    @Override
-    public void reportUnresponsivePeer(int peerNodeId) {
-        relay.reportUnresponsivePeer(peerNodeId);
-    }
-
-    private boolean sendDirectly(int peerNodeId, byte[]... parts) {
+    private boolean sendToPeer(int peerNodeId, byte[]... parts) {
         PeerLink link = links.get(peerNodeId);
         if (link != null && link.isCongested(Frames.countBytes(parts))) {
-            router.getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
+            dispatcher.get().getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
             return false;
         }
-        if (peerNodeId == nodeId) {
-            loop.execute(() -> relay.receivePeerFrame(nodeId, Frames.joinParts(parts)));
-        } else if (loop.isCurrentThread()) {
-            getLink(peerNodeId).sendFrame(parts);
-        } else {
+        if (!loop.isCurrentThread()) {
             return handOffFrame(peerNodeId, parts);
         }
+        getLink(peerNodeId).sendFrame(parts);
         return true;
     }
 
     /** A link sees no frame that waits for the peer loop, so those have a bound of their own, for all peers together. */
     private boolean handOffFrame(int peerNodeId, byte[][] parts) {
         if (handedOffBytes.get() >= MAX_HANDED_OFF_BYTES) {
-            router.getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
+            dispatcher.get().getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
             return false;
         }
         int frameBytes = Frames.countBytes(parts);
@@ -213,8 +216,7 @@ final class PeerLinks implements PeerNetwork {
                     peerNodeId,
                     loop,
                     dialer,
-                    router,
-                    relay,
+                    dispatcher.get(),
                     sendLimit,
                     faults,
                     PeerLink.IDLE_CHECK_INTERVAL_MS,

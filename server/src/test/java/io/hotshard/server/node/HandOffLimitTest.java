@@ -3,7 +3,12 @@ package io.hotshard.server.node;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.cluster.UnreadableReplicaPolicy;
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.node.DroppedFrames;
+import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.cluster.node.FrameRouter;
+import io.hotshard.cluster.node.ReplicaDriver;
+import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.server.config.ClusterConfig;
@@ -12,8 +17,10 @@ import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
 import io.hotshard.storage.disk.MemoryFileSystem;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +35,17 @@ final class HandOffLimitTest {
 
     private final NodeLoops loops = new NodeLoops("test", 1);
     private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
-    private final FrameRouter router = new FrameRouter(0, (_, _, _) -> {});
+    private final FrameRouter router = new FrameRouter(0, (_, _, _) -> {}, (_, _) -> {});
+    private final PeerLinks peers =
+            new PeerLinks("test", createConfig(), null, loops, () -> this.dispatcher, new InjectedFaults());
+    private final FrameDispatcher dispatcher = new FrameDispatcher(
+            0,
+            RelayRouter.DEFAULT_FRAMES_PER_SECOND,
+            peers,
+            router,
+            () -> null,
+            SystemClock.INSTANCE,
+            new SplittableRandom(1));
 
     @BeforeEach
     void blockLoop() {
@@ -44,23 +61,18 @@ final class HandOffLimitTest {
     @Test
     void boundsReceivedFramesOfAllReplicas() {
         for (int shardId = 0; shardId < REPLICA_COUNT; shardId++) {
-            ReplicaHost.Opener opener = _ -> {
+            ReplicaDriver.Opener opener = _ -> {
                 throw new AssertionError("the replica is never opened");
             };
-            router.addReplica(new ReplicaHost(
-                    shardId,
-                    "test",
-                    loops.getPeerLoop(),
-                    new MemoryFileSystem(1),
-                    opener,
-                    new UnreadableReplicaPolicy(200),
-                    new CompletableFuture<>()));
+            LoopReplicaDriver driver = new LoopReplicaDriver(
+                    "test", loops.getPeerLoop(), new MemoryFileSystem(1), (_, _) -> null, new CompletableFuture<>());
+            router.addReplica(new ReplicaLifecycle(shardId, driver, SystemClock.INSTANCE, 200, _ -> null, opener));
         }
 
         for (int shardId = 0; shardId < REPLICA_COUNT; shardId++) {
             byte[] frame = createFrame(shardId);
             for (int count = 0; count < FRAME_COUNT / REPLICA_COUNT; count++) {
-                router.routePeerFrame(1, null, frame);
+                dispatcher.receivePeerFrame(1, null, frame);
             }
         }
 
@@ -69,20 +81,6 @@ final class HandOffLimitTest {
 
     @Test
     void boundsFramesForAllPeers() {
-        ClusterConfig cluster =
-                ClusterConfig.createCluster(List.of(NodeAddress.parseAddress("127.0.0.1:1")), 1, 1, Transport.LOOPBACK);
-        NodeConfig config = new NodeConfig(
-                NodeConfig.VERSION,
-                0,
-                "data",
-                null,
-                null,
-                null,
-                Map.of(),
-                Credentials.generateCredentials(),
-                cluster,
-                null);
-        PeerLinks peers = new PeerLinks("test", config, null, loops, router, () -> null, new InjectedFaults());
         byte[] frame = createFrame(0);
 
         for (int count = 0; count < FRAME_COUNT; count++) {
@@ -93,8 +91,24 @@ final class HandOffLimitTest {
     }
 
     private void assertQueuedFramesBounded(DroppedFrames.Reason reason) {
-        long queuedCount = FRAME_COUNT - router.getDroppedFrames().getFrameCount(reason);
+        long queuedCount = FRAME_COUNT - dispatcher.getDroppedFrames().getFrameCount(reason);
         assertTrue(queuedCount > 0 && queuedCount <= MAX_QUEUED_FRAME_COUNT, "queuedCount=" + queuedCount);
+    }
+
+    private static NodeConfig createConfig() {
+        ClusterConfig cluster =
+                ClusterConfig.createCluster(List.of(NodeAddress.parseAddress("127.0.0.1:1")), 1, 1, Transport.LOOPBACK);
+        return new NodeConfig(
+                NodeConfig.VERSION,
+                0,
+                "data",
+                null,
+                null,
+                null,
+                Map.of(),
+                Credentials.generateCredentials(),
+                cluster,
+                null);
     }
 
     private static byte[] createFrame(int shardId) {

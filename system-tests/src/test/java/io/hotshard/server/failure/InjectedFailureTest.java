@@ -80,8 +80,8 @@ final class InjectedFailureTest {
                 "replication.RaftReplica handleMessage",
                 "engine.ShardEngine receiveCalls",
                 "engine.loan.Lender handleReturn",
-                "server.node.FrameRouter routeClientFrame",
-                "server.node.FrameRouter routePeerFrame",
+                "cluster.node.FrameRouter routeClientFrame",
+                "cluster.node.FrameRouter routePeerFrame",
                 "server.node.Connection writePeerFrame",
                 "server.node.Connection writeChargedFrame",
                 "cluster.agent.NodeAgent poll")) {

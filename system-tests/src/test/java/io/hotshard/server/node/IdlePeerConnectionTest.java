@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.client.net.Transports;
+import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.cluster.node.FrameRouter;
+import io.hotshard.cluster.node.NodeTransport;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.config.NodeConfig;
@@ -45,8 +48,7 @@ final class IdlePeerConnectionTest {
                     1,
                     loop,
                     dialer,
-                    new FrameRouter(0, (_, _, _) -> {}),
-                    createInactiveRelay(),
+                    createInactiveDispatcher(),
                     new PeerSendLimit(),
                     new InjectedFaults(),
                     CHECK_INTERVAL_MS,
@@ -70,6 +72,24 @@ final class IdlePeerConnectionTest {
         }
     }
 
+    /** Returns a dispatcher without replicas, whose relay discards all input. */
+    static FrameDispatcher createInactiveDispatcher() {
+        RelayHost.Driver driver = _ -> {};
+        NodeTransport transport = (NodeTransport) Proxy.newProxyInstance(
+                NodeTransport.class.getClassLoader(),
+                new Class<?>[] {NodeTransport.class},
+                (_, method, _) -> method.getReturnType() == RelayHost.Driver.class ? driver : null);
+        FrameRouter router = new FrameRouter(0, (_, _, _) -> {}, (_, _) -> {});
+        return new FrameDispatcher(
+                0,
+                RelayRouter.DEFAULT_FRAMES_PER_SECOND,
+                transport,
+                router,
+                () -> null,
+                SystemClock.INSTANCE,
+                new SplittableRandom(1));
+    }
+
     static Connection createConnection(NodeLoop loop) throws Exception {
         SocketChannel channel =
                 Transports.getSocketChannelType().getConstructor().newInstance();
@@ -83,16 +103,5 @@ final class IdlePeerConnectionTest {
             }
         });
         return connection;
-    }
-
-    /** Returns a router whose drivers discard all input. */
-    static RelayRouter createInactiveRelay() {
-        RelayHost.Driver driver = _ -> {};
-        RelayHost host = (RelayHost) Proxy.newProxyInstance(
-                RelayHost.class.getClassLoader(),
-                new Class<?>[] {RelayHost.class},
-                (_, method, _) -> method.getReturnType() == RelayHost.Driver.class ? driver : null);
-        return new RelayRouter(
-                0, RelayRouter.DEFAULT_FRAMES_PER_SECOND, host, SystemClock.INSTANCE, new SplittableRandom(1));
     }
 }

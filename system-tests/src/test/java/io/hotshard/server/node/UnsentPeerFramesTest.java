@@ -3,10 +3,10 @@ package io.hotshard.server.node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
-import io.hotshard.transport.relay.RelayRouter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -34,8 +34,7 @@ final class UnsentPeerFramesTest {
             NodeConfig config = cluster.getNodeDirectory(0).readConfig();
             PeerDialer dialer = new PeerDialer(config, null, loop, new LocalProcess(config), InetAddress::getAllByName);
             dialer.stopDialing();
-            FrameRouter router = new FrameRouter(0, (_, _, _) -> {});
-            RelayRouter relay = IdlePeerConnectionTest.createInactiveRelay();
+            FrameDispatcher dispatcher = IdlePeerConnectionTest.createInactiveDispatcher();
             PeerSendLimit sendLimit = new PeerSendLimit();
             List<Connection> connections = new ArrayList<>();
             List<PeerLink> links = new ArrayList<>();
@@ -45,8 +44,7 @@ final class UnsentPeerFramesTest {
                         peerNodeId,
                         loop,
                         dialer,
-                        router,
-                        relay,
+                        dispatcher,
                         sendLimit,
                         new InjectedFaults(),
                         PeerLink.IDLE_CHECK_INTERVAL_MS,

@@ -1,4 +1,4 @@
-package io.hotshard.server.node;
+package io.hotshard.cluster.node;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -23,7 +23,7 @@ public final class DroppedFrames {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    void countFrames(Reason reason, int frameCount) {
+    public void countFrames(Reason reason, int frameCount) {
         frameCounts.addAndGet(reason.ordinal(), frameCount);
     }
 }

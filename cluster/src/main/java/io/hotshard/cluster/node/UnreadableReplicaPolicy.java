@@ -1,5 +1,6 @@
-package io.hotshard.cluster;
+package io.hotshard.cluster.node;
 
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.RaftReplica;

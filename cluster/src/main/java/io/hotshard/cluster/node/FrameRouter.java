@@ -1,14 +1,14 @@
-package io.hotshard.server.node;
+package io.hotshard.cluster.node;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.cluster.RelayedConnection;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
-import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
@@ -22,17 +22,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes each frame to the replica that its header names: inline on that replica's loop, and otherwise through a
+ * Passes each frame to the replica that its header names: inline on that replica's thread, and otherwise through a
  * bounded hand-off. Clients and peers have separate bounds. Thread-safe, with one thread that makes all changes.
  */
-final class FrameRouter {
+public final class FrameRouter {
     /** Handles a CONTROL frame on the agent's thread, and then runs onHandled. */
     @FunctionalInterface
-    interface ControlReceiver {
+    public interface ControlReceiver {
         void receiveControlFrame(int senderNodeId, byte[] frame, Runnable onHandled);
     }
 
-    private record Route(ReplicaHost replica, AtomicLong queuedClientBytes, AtomicLong queuedPeerBytes) {}
+    /** See {@link NodeTransport#handleMalformedFrame}. */
+    @FunctionalInterface
+    public interface MalformedFrameHandler {
+        void handleMalformedFrame(@Nullable ClientConnection source, MalformedDataException error);
+    }
+
+    private record Route(ReplicaLifecycle replica, AtomicLong queuedClientBytes, AtomicLong queuedPeerBytes) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameRouter.class);
     private static final long MAX_QUEUED_CLIENT_BYTES = 16L * Frames.MAX_CLIENT_FRAME_BYTES;
@@ -47,37 +53,33 @@ final class FrameRouter {
     private final int nodeId;
     private final AtomicLong queuedControlBytes = new AtomicLong();
     private final DroppedFrames droppedFrames = new DroppedFrames();
-    private final DirectoryPublisher directoryPublisher = new DirectoryPublisher();
+    private final MalformedFrameHandler malformedFrames;
     private final ControlReceiver control;
     private volatile long directoryVersion;
     /** Replaced on each change, and never modified. */
     private volatile Int2ObjectHashMap<Route> routesByShardId = new Int2ObjectHashMap<>();
 
-    private volatile List<ReplicaHost> replicas = List.of();
+    private volatile List<ReplicaLifecycle> replicas = List.of();
 
-    FrameRouter(int nodeId, ControlReceiver control) {
+    public FrameRouter(int nodeId, ControlReceiver control, MalformedFrameHandler malformedFrames) {
         this.nodeId = nodeId;
         this.control = control;
+        this.malformedFrames = malformedFrames;
     }
 
-    void setDirectory(Directory directory) {
-        directoryPublisher.publishDirectory(directory);
-        directoryVersion = directory.getVersion();
+    void setDirectoryVersion(long version) {
+        directoryVersion = version;
     }
 
     DroppedFrames getDroppedFrames() {
         return droppedFrames;
     }
 
-    byte[] getDirectoryFrame() {
-        return directoryPublisher.getFrame();
-    }
-
-    void subscribeToDirectory(Connection connection) {
-        directoryPublisher.addSubscriber(connection);
-    }
-
-    void addReplica(ReplicaHost replica) {
+    public void addReplica(ReplicaLifecycle replica) {
+        if (findRoute(replica.getShardId()) != null) {
+            throw new IllegalStateException(
+                    "nodeId=" + nodeId + " already has a replica of shardId=" + replica.getShardId());
+        }
         changeRoutes(
                 routes -> routes.put(replica.getShardId(), new Route(replica, new AtomicLong(), new AtomicLong())));
     }
@@ -87,12 +89,12 @@ final class FrameRouter {
     }
 
     /** Returns the replicas in the order of their shard IDs. */
-    List<ReplicaHost> getReplicas() {
+    List<ReplicaLifecycle> getReplicas() {
         return replicas;
     }
 
     @Nullable
-    ReplicaHost findReplica(int shardId) {
+    ReplicaLifecycle findReplica(int shardId) {
         Route route = findRoute(shardId);
         return route == null ? null : route.replica();
     }
@@ -135,10 +137,10 @@ final class FrameRouter {
 
     private void routeClientInput(
             Route route, ClientConnection connection, byte[] frame, Consumer<ShardReplica> input) {
-        if (route.replica().isOnCurrentThread()) {
+        if (route.replica().getDriver().isCurrentThread()) {
             deliverClientInput(route.replica(), connection, frame, input);
         } else if (reserveBytes(route.queuedClientBytes(), frame, MAX_QUEUED_CLIENT_BYTES)) {
-            route.replica().executeSoon(() -> {
+            route.replica().getDriver().executeBeforePoll(() -> {
                 releaseBytes(route.queuedClientBytes(), frame);
                 deliverClientInput(route.replica(), connection, frame, input);
             });
@@ -150,8 +152,17 @@ final class FrameRouter {
         }
     }
 
-    /** source is null for a frame of a local replica, which is always queued so that its sender is not re-entered. */
-    void routePeerFrame(int senderNodeId, @Nullable Connection source, byte[] frame) {
+    /** Delivers frame inline if this is the thread of its replica. source is the connection that has received it. */
+    void routePeerFrame(int senderNodeId, @Nullable ClientConnection source, byte[] frame) {
+        ReplicaLifecycle replica = findReplica(Frames.getShardId(frame));
+        if (replica != null && replica.getDriver().isCurrentThread()) {
+            deliverPeerFrame(replica, senderNodeId, source, frame);
+        } else {
+            queuePeerFrame(senderNodeId, source, frame);
+        }
+    }
+
+    void queuePeerFrame(int senderNodeId, @Nullable ClientConnection source, byte[] frame) {
         Route route = findRoute(Frames.getShardId(frame));
         if (route == null) {
             if (Frames.getType(frame) != FrameType.CONTROL) {
@@ -159,37 +170,18 @@ final class FrameRouter {
             } else if (reservePeerBytes(queuedControlBytes, frame)) {
                 control.receiveControlFrame(senderNodeId, frame, () -> releaseBytes(queuedControlBytes, frame));
             }
-            return;
-        }
-        if (source != null && route.replica().isOnCurrentThread()) {
-            deliverPeerFrame(route.replica(), senderNodeId, source, frame);
         } else if (reservePeerBytes(route.queuedPeerBytes(), frame)) {
-            route.replica().execute(() -> {
+            route.replica().getDriver().executeTask(() -> {
                 releaseBytes(route.queuedPeerBytes(), frame);
                 deliverPeerFrame(route.replica(), senderNodeId, source, frame);
             });
         }
     }
 
-    void routeRelayedLinkFrame(int senderNodeId, byte[] frame) {
-        ReplicaHost replica = findReplica(Frames.getShardId(frame));
-        if (replica != null && replica.isOnCurrentThread()) {
-            deliverPeerFrame(replica, senderNodeId, null, frame);
-        } else {
-            routePeerFrame(senderNodeId, null, frame);
-        }
-    }
-
-    void reportPeerDisconnect(int peerNodeId) {
-        for (ReplicaHost replica : replicas) {
-            replica.execute(() -> replica.handlePeerDisconnect(peerNodeId));
-        }
-    }
-
     private void deliverClientInput(
-            ReplicaHost replica, ClientConnection connection, byte[] frame, Consumer<ShardReplica> input) {
+            ReplicaLifecycle replica, ClientConnection connection, byte[] frame, Consumer<ShardReplica> input) {
         try {
-            if (!replica.receiveClientInput(input)) {
+            if (!replica.deliverInput(input)) {
                 refuseAsUnavailable(connection, frame);
             }
         } catch (MalformedDataException e) {
@@ -197,24 +189,21 @@ final class FrameRouter {
         }
     }
 
-    private static void handleMalformedFrame(
-            ReplicaHost replica, ClientConnection connection, MalformedDataException error) {
-        if (connection instanceof Connection socket) {
-            socket.closeForException(error);
-        } else {
+    private void handleMalformedFrame(
+            ReplicaLifecycle replica, ClientConnection connection, MalformedDataException error) {
+        if (connection instanceof RelayedConnection) {
             LOGGER.warn("A relay sent a malformed frame to shardId={}", replica.getShardId(), error);
         }
+        malformedFrames.handleMalformedFrame(connection, error);
     }
 
-    private static void deliverPeerFrame(
-            ReplicaHost replica, int senderNodeId, @Nullable Connection source, byte[] frame) {
+    private void deliverPeerFrame(
+            ReplicaLifecycle replica, int senderNodeId, @Nullable ClientConnection source, byte[] frame) {
         try {
             replica.receivePeerFrame(senderNodeId, frame);
         } catch (MalformedDataException e) {
             LOGGER.warn("nodeId={} sent a malformed frame to shardId={}", senderNodeId, replica.getShardId(), e);
-            if (source != null) {
-                source.closeForException(e);
-            }
+            malformedFrames.handleMalformedFrame(source, e);
         }
     }
 
@@ -235,7 +224,7 @@ final class FrameRouter {
         change.accept(routes);
         replicas = routes.values().stream()
                 .map(Route::replica)
-                .sorted(Comparator.comparingInt(ReplicaHost::getShardId))
+                .sorted(Comparator.comparingInt(ReplicaLifecycle::getShardId))
                 .toList();
         routesByShardId = routes;
     }

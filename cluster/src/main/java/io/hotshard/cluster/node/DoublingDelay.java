@@ -1,22 +1,22 @@
-package io.hotshard.server.node;
+package io.hotshard.cluster.node;
 
 /** A delay that doubles with each consecutive failure. */
-final class Backoff {
+public final class DoublingDelay {
     private final long minDelayMs;
     private final long maxDelayMs;
     private long delayMs;
 
-    Backoff(long minDelayMs, long maxDelayMs) {
+    public DoublingDelay(long minDelayMs, long maxDelayMs) {
         this.minDelayMs = minDelayMs;
         this.maxDelayMs = maxDelayMs;
     }
 
-    long advanceDelayMs() {
+    public long advanceDelayMs() {
         delayMs = Math.clamp(2 * delayMs, minDelayMs, maxDelayMs);
         return delayMs;
     }
 
-    void resetDelay() {
+    public void resetDelay() {
         delayMs = 0;
     }
 }

@@ -1,4 +1,4 @@
-package io.hotshard.server.node;
+package io.hotshard.cluster.node;
 
 import io.hotshard.cluster.directory.SettingRecord;
 

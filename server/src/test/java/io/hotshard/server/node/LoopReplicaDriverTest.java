@@ -9,7 +9,7 @@ import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
-import io.hotshard.cluster.UnreadableReplicaPolicy;
+import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.replication.ReplicaSupersededException;
@@ -32,26 +32,37 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
-final class ReplicaHostTest {
+final class LoopReplicaDriverTest {
     private final NodeLoop loop = NodeLoop.startLoop("test-loop");
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicInteger remainingOpenFailures = new AtomicInteger();
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
     private volatile Disk disk;
-    private ReplicaHost host;
+    private ReplicaLifecycle lifecycle;
 
     @BeforeEach
-    void startHost(@TempDir Path directory) throws Exception {
+    void startReplica(@TempDir Path directory) throws Exception {
         LocalFileSystem files = new LocalFileSystem(directory);
         ShardReplica.format(files, List.of(0));
-        host = new ReplicaHost(0, "test", loop, files, this::openReplica, new UnreadableReplicaPolicy(200), fatalError);
-        host.startHosting();
+        LoopReplicaDriver driver = new LoopReplicaDriver(
+                "test", loop, files, (environment, opener) -> opener.openReplica(environment), fatalError);
+        lifecycle = new ReplicaLifecycle(
+                0,
+                driver,
+                SystemClock.INSTANCE,
+                200,
+                newDisk -> new ShardEnvironment((_, _) -> true, newDisk, SystemClock.INSTANCE, new SplittableRandom()),
+                this::openReplica);
+        driver.attachReplica(lifecycle);
+        driver.executeTask(lifecycle::startReplica);
         waitUntilServing(1);
     }
 
     @AfterEach
-    void stopHost() {
-        host.stopHosting().join();
+    void stopReplica() {
+        CompletableFuture<Void> stopped = new CompletableFuture<>();
+        loop.execute(() -> lifecycle.stopReplica(() -> stopped.complete(null)));
+        stopped.join();
         loop.stopLoop();
     }
 
@@ -59,7 +70,7 @@ final class ReplicaHostTest {
     void reopensAfterDiskFailureAndRunsNoLaterTask() throws InterruptedException {
         AtomicBoolean laterWorkRan = new AtomicBoolean();
         remainingOpenFailures.set(2);
-        host.submitAction(replica -> {
+        Node.submitAction(lifecycle, replica -> {
                     disk.submit(
                             Disk.Queue.LOG,
                             _ -> {
@@ -79,7 +90,7 @@ final class ReplicaHostTest {
     void reopensAfterExceptionOnItsThread() throws InterruptedException {
         assertThrows(
                 CompletionException.class,
-                () -> host.submitAction(_ -> {
+                () -> Node.submitAction(lifecycle, _ -> {
                             throw new IllegalStateException("violated invariant");
                         })
                         .join());
@@ -89,7 +100,7 @@ final class ReplicaHostTest {
 
     @Test
     void stopsTheProcessWhenTheReplicaIsSuperseded() {
-        CompletableFuture<?> action = host.submitAction(_ -> {
+        CompletableFuture<?> action = Node.submitAction(lifecycle, _ -> {
             throw new ReplicaSupersededException(0, 0);
         });
         assertEquals(new ReplicaSupersededException(0, 0).getMessage(), fatalError.join());
@@ -118,11 +129,11 @@ final class ReplicaHostTest {
         assertEquals(false, interrupted.join());
     }
 
-    private ShardReplica openReplica(Disk newDisk) throws IOException {
+    private ShardReplica openReplica(ShardEnvironment environment) throws IOException {
         if (remainingOpenFailures.getAndDecrement() > 0) {
             throw new IOException("No space left on device");
         }
-        disk = newDisk;
+        disk = environment.disk();
         openCount.incrementAndGet();
         return ShardReplica.open(
                 0,
@@ -130,12 +141,12 @@ final class ReplicaHostTest {
                 new Directory(1, List.of("localhost:1"), List.of(List.of(0)), RangeMap.divideEqually(1)),
                 new Catalog(new TicketingApplication()),
                 ShardOptions.createDefault(System.currentTimeMillis(), Long.MAX_VALUE),
-                new ShardEnvironment((_, _) -> true, newDisk, SystemClock.INSTANCE, new SplittableRandom()));
+                environment);
     }
 
     private void waitUntilServing(int expectedOpenCount) throws InterruptedException {
         while (openCount.get() < expectedOpenCount
-                || !host.submitAction(replica -> replica.getStatus().serving())
+                || !Node.submitAction(lifecycle, replica -> replica.getStatus().serving())
                         .exceptionally(_ -> false)
                         .join()) {
             Thread.sleep(5);

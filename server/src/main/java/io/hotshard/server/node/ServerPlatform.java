@@ -1,0 +1,208 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.LeaderThread;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.NodeOptions;
+import io.hotshard.cluster.node.NodePlatform;
+import io.hotshard.cluster.node.NodeRuntime;
+import io.hotshard.cluster.node.ReplicaDriver;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.protocol.Clock;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link NodeRuntime} on real threads, files and sockets. Thread-safe. */
+final class ServerPlatform implements NodePlatform {
+    private static final SecureRandom SEEDS = new SecureRandom();
+
+    private final String name;
+    private final DataDirectory data;
+    private final NodeLoops loops;
+    private final BooleanSupplier warmingUp;
+    private final PeerLinks peers;
+    private final DirectoryPublisher directoryPublisher;
+    private final @Nullable Consumer<Runnable> decoderPool;
+    private final InjectedFaults faults = new InjectedFaults();
+    private final CpuMeter cpuMeter;
+    private final AgentThread agentThread;
+    private final ThreadDisk agentDisk;
+    private final NodeRuntime runtime;
+    private final Map<NodeLoop, LeaderThread> leaderThreadsByLoop = new ConcurrentHashMap<>();
+
+    /** Belongs to the agent's thread. */
+    private final Map<Integer, Integer> loopIndexesByShardId = new HashMap<>();
+
+    /** Reads the agent's files. name prefixes the names of the threads. */
+    ServerPlatform(
+            String name,
+            NodeConfig config,
+            DataDirectory data,
+            NodeLoops loops,
+            @Nullable NodeTls tls,
+            Catalog catalog,
+            HeapBudget heapBudget,
+            BooleanSupplier warmingUp)
+            throws IOException {
+        this.name = name;
+        this.data = data;
+        this.loops = loops;
+        this.warmingUp = warmingUp;
+        decoderPool = DecoderPool.createPool(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
+        peers = new PeerLinks(name, config, tls, loops, () -> getRuntime().getDispatcher(), faults);
+        cpuMeter = new CpuMeter(
+                config.getIntSetting(Setting.EVENT_LOOP_COUNT),
+                !NodeAddress.isLoopbackHost(config.getAddress().host()));
+        agentThread = new AgentThread(name + "-agent", () -> getRuntime().pollAgent());
+        agentDisk = new ThreadDisk(
+                data.openAgentFiles(), name + "-agent", agentThread::executeTask, FatalFailures::reportFailure);
+        runtime = new NodeRuntime(createOptions(config), catalog, heapBudget, this, peers);
+        directoryPublisher = new DirectoryPublisher(
+                runtime.getDispatcher(), runtime.getState().getDirectory());
+    }
+
+    NodeRuntime getRuntime() {
+        return runtime;
+    }
+
+    PeerLinks getPeers() {
+        return peers;
+    }
+
+    DirectoryPublisher getDirectoryPublisher() {
+        return directoryPublisher;
+    }
+
+    InjectedFaults getFaults() {
+        return faults;
+    }
+
+    long getLeaderCallsPerSecond() {
+        long callsPerSecond = 0;
+        for (LeaderThread leaderThread : leaderThreadsByLoop.values()) {
+            callsPerSecond += leaderThread.getCallsPerSecond();
+        }
+        return callsPerSecond;
+    }
+
+    /** Returns when the agent and all replicas have stopped using the data directory. */
+    void stopRuntime() {
+        agentThread.stopThread();
+        agentDisk.stopTasks();
+        CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
+        runtime.stopReplicas(() -> stopped.complete(null));
+        stopped.join();
+        try {
+            agentDisk.waitUntilIdle();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    public Clock getClock() {
+        return SystemClock.INSTANCE;
+    }
+
+    @Override
+    public RandomGenerator createRandom(int shardId) {
+        return new SplittableRandom(SEEDS.nextLong());
+    }
+
+    @Override
+    public Disk getAgentDisk() {
+        return faults.wrapDisk(agentDisk);
+    }
+
+    @Override
+    public void executeAgentTask(Runnable task) {
+        agentThread.executeTask(task);
+    }
+
+    @Override
+    public FileSystem openReplicaFiles(int shardId) throws IOException {
+        return data.openShardFiles(shardId);
+    }
+
+    @Override
+    public ReplicaDriver createReplicaDriver(int shardId) {
+        NodeLoop loop = assignLoop(shardId);
+        LeaderThread leaderThread = leaderThreadsByLoop.computeIfAbsent(loop, _ -> new LeaderThread());
+        LoopReplicaDriver.OpenInterceptor interceptor = (environment, opener) -> {
+            data.restoreLayoutIfRemoved();
+            data.openShardFiles(shardId);
+            ShardReplica replica = opener.openReplica(environment.withDisk(faults.wrapDisk(environment.disk())));
+            replica.watchWarmUp(warmingUp);
+            replica.joinLeaderThread(leaderThread);
+            return replica;
+        };
+        return new LoopReplicaDriver(
+                name + "-shard-" + shardId,
+                loop,
+                data.getShardFiles(shardId),
+                interceptor,
+                peers.getProcess().getFatalError());
+    }
+
+    @Override
+    public void applyState(ClusterState state) {
+        peers.applyState(state);
+        directoryPublisher.publishDirectory(state.getDirectory());
+    }
+
+    @Override
+    public int measureBusyPercent() {
+        return cpuMeter.measureBusyPercent();
+    }
+
+    @Override
+    public @Nullable Consumer<Runnable> findDecoderThread() {
+        return decoderPool;
+    }
+
+    /** Takes the lowest index that no current replica has. */
+    private NodeLoop assignLoop(int shardId) {
+        loopIndexesByShardId.keySet().removeIf(otherShardId -> runtime.findReplica(otherShardId) == null);
+        int loopIndex = 0;
+        while (loopIndexesByShardId.containsValue(loopIndex)) {
+            loopIndex++;
+        }
+        loopIndexesByShardId.put(shardId, loopIndex);
+        return loops.getReplicaLoop(loopIndex);
+    }
+
+    private static NodeOptions createOptions(NodeConfig config) {
+        ClusterState initialState = config.cluster().createInitialState();
+        long initialReplicaCount = initialState.getShardsOnNode(config.nodeId()).stream()
+                .filter(ShardRecord::isGeneral)
+                .count();
+        ShardOptions shardOptions = config.createShardOptions(
+                initialReplicaCount > 0
+                        ? (int) initialReplicaCount
+                        : config.cluster().replicaCount());
+        return new NodeOptions(
+                config.nodeId(),
+                initialState,
+                shardOptions,
+                config.createControlOptions(),
+                config.getIntSetting(Setting.RELAY_FRAMES_PER_SECOND));
+    }
+}
