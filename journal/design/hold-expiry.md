@@ -24,4 +24,5 @@ neither the reply nor the stored result differs from a plain rejection. The sche
 
 **Tests.** `HoldsTest.countsHoldNowhereAfterHoldNotFound` and the scenario fail without the fix. `TicketingModel` lost its exception
 (`VerdictTest.detectsAHeldSeatAfterHoldNotFound`). The simulated ticketing workload reads the seat map after each
-`HOLD_NOT_FOUND` (`EndedHoldChecker`).
+`HOLD_NOT_FOUND` (`EndedHoldChecker`). That alone found the bug in none of 300 seeds, because a few due calls run before any client's.
+`LateExpiryApplication` therefore delays the scheduled calls of every fourth fan, and 29 of 30 seeds then fail without the fix.

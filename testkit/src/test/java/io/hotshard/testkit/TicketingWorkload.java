@@ -28,7 +28,6 @@ import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.SeatState;
 import io.hotshard.ticketing.SectionSpec;
 import io.hotshard.ticketing.Tables;
-import io.hotshard.ticketing.TicketingApplication;
 import io.hotshard.ticketing.TransferFundsRequest;
 import io.hotshard.ticketing.TransferOrderRequest;
 import io.hotshard.ticketing.Wallet;
@@ -89,7 +88,7 @@ final class TicketingWorkload implements Workload {
 
     @Override
     public Application getApplication() {
-        return new TicketingApplication();
+        return new LateExpiryApplication();
     }
 
     @Override
