@@ -35,7 +35,7 @@ final class ExportCommand extends BaseCommand {
     @Option(
             names = "--application",
             paramLabel = "JAR",
-            description = "The cluster's application. Default: the last deployed jar, or ticketing.")
+            description = "A version of the cluster's application. Default: the running one.")
     private @Nullable Path applicationJar;
 
     @Option(

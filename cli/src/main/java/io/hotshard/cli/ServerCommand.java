@@ -3,7 +3,6 @@ package io.hotshard.cli;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.Server;
 import io.hotshard.server.config.NodeDirectory;
-import io.hotshard.server.deploy.IncompatibleApplicationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +58,6 @@ final class ServerCommand extends BaseCommand {
 
     private static boolean isPermanentFailure(Throwable failure) {
         return failure instanceof UnsupportedFormatException
-                || failure instanceof IncompatibleApplicationException
                 || (failure.getCause() != null && isPermanentFailure(failure.getCause()));
     }
 }

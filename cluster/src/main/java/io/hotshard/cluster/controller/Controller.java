@@ -103,6 +103,7 @@ public final class Controller {
     static List<Policy> createPolicies(ClusterState initialState) {
         return List.of(
                 new ProgressPolicy(),
+                new DeploymentPolicy(),
                 new MoveCancellationPolicy(),
                 new RepairPolicy(),
                 new SpareShardPolicy(),

@@ -130,11 +130,12 @@ public final class AdminClient {
     public ClusterState runCommand(Command command, Predicate<ClusterState> isDone, Duration timeout)
             throws IOException {
         long version = submitCommand(command);
-        return waitUntil(
-                this::getClusterState,
-                state -> state.getVersion() >= version && isDone.test(state),
-                STATE_POLL_INTERVAL,
-                timeout);
+        return waitForState(state -> state.getVersion() >= version && isDone.test(state), timeout);
+    }
+
+    /** Returns the first cluster state that meets condition. */
+    public ClusterState waitForState(Predicate<ClusterState> condition, Duration timeout) throws IOException {
+        return waitUntil(this::getClusterState, condition, STATE_POLL_INTERVAL, timeout);
     }
 
     /** Stops the executor of shardId on nodeId for duration, while its replication continues. */

@@ -1,6 +1,7 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -9,7 +10,6 @@ import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
-import io.hotshard.server.deploy.Deployer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -124,9 +124,10 @@ final class ClusterAssessment {
 
     private List<String> describeOperations() {
         List<String> operations = new ArrayList<>();
-        Deployer.findUnfinishedVersion(state)
-                .ifPresent(version -> operations.add(
-                        "deploying version " + version + "; repeat the deploy or restore if it was interrupted"));
+        Deployment deployment = Deployment.findInState(state);
+        if (deployment != null && deployment.getPhase() != Deployment.Phase.RUNNING) {
+            operations.add("deploying version " + deployment.staged().version());
+        }
         state.getNodes().stream()
                 .filter(node -> node.state() == NodeRecord.State.LEAVING)
                 .forEach(node -> operations.add("removing node " + node.nodeId()));

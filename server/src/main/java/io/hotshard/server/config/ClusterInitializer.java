@@ -1,8 +1,8 @@
 package io.hotshard.server.config;
 
 import io.hotshard.client.ClusterFile;
-import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.CertificateAuthority.PemIdentity;
+import io.hotshard.server.deploy.ApplicationCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,15 +33,11 @@ public record ClusterInitializer(
     /** Fills directory, which must be empty or absent, and returns the content of its cluster.json. */
     public ClusterFile writeCluster(Path directory) throws IOException {
         Credentials credentials = Credentials.generateCredentials();
-        String application = NodeConfig.identifyApplication(
-                applicationJar == null ? null : LoadedApplication.readJar(applicationJar));
+        String application = InitialApplication.encodeDescriptor(
+                ApplicationCode.loadFile(applicationJar).describeApplication(_ -> {}));
         List<NodeConfig> configs = IntStream.range(0, cluster.nodes().size())
                 .mapToObj(nodeId -> createNodeConfig(nodeId, credentials, application))
                 .toList();
-        if (applicationJar != null) {
-            // Conflicting declarations fail here, and not on every node.
-            var _ = LoadedApplication.loadFile(applicationJar);
-        }
         ConfigFiles.createEmptyDirectory(directory);
         ClusterDirectoryLock.runLocked(directory, () -> writeFiles(directory, configs, credentials));
         return ClusterFile.readFile(directory.resolve(CLUSTER_FILE_NAME));

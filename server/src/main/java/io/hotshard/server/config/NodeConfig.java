@@ -6,14 +6,13 @@ import io.hotshard.cluster.ShardOptions;
 import io.hotshard.protocol.NodeIdentity;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of node.json. Relative paths start at the directory of that file.
  *
  * @param applicationJar null for the application on the class path
- * @param initialApplication the {@link #identifyApplication identity} of the one that init got; null before layout 3
+ * @param initialApplication see {@link InitialApplication}
  * @param listenHost the interface to bind; null for loopback if the node's host is loopback, else for all interfaces
  * @param settings values by {@link Setting} key
  * @param address null for an initial node, whose address is in cluster.nodes
@@ -56,19 +55,6 @@ public record NodeConfig(
         }
         settings = settings == null ? Map.of() : new TreeMap<>(settings);
         Setting.validateSettings(settings);
-    }
-
-    /** jar is null for the bundled application. */
-    static String identifyApplication(byte @Nullable [] jar) {
-        return jar == null ? "bundled" : UUID.nameUUIDFromBytes(jar).toString();
-    }
-
-    /**
-     * Returns false if jar, or null for the bundled application, may have replaced the application that init got. Without
-     * initialApplication, only the bundled one counts as initial, so the result is never true for two applications.
-     */
-    public boolean isInitialApplication(byte @Nullable [] jar) {
-        return initialApplication == null ? jar == null : initialApplication.equals(identifyApplication(jar));
     }
 
     public NodeIdentity getIdentity() {

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.Table;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.client.ClusterFile;
@@ -8,13 +9,22 @@ import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Restorer;
+import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.Documents;
+import io.hotshard.cluster.deployment.Release;
+import io.hotshard.cluster.deployment.Release.Origin;
+import io.hotshard.protocol.legacy.LegacyVersion;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.config.ConfigurationException;
-import io.hotshard.server.deploy.VersionHistory.Version;
+import io.hotshard.server.legacy.LegacyArchiveContents;
+import io.hotshard.server.legacy.LegacyVersions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,12 +33,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The application of a backup: its running version, every schema that has written its rows, and the earlier versions
- * through which its results can be retried.
- */
+/** The application of a backup: its running version, and every schema that has written its rows and results. */
 public final class ApplicationArchive {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final String CONTENTS_NAME = "application.json";
     private static final String PART_PREFIX = "application-";
 
@@ -37,81 +44,29 @@ public final class ApplicationArchive {
      *
      * @param jar null for the bundled application
      * @param schemaIndex selects the running schema
-     * @param versions the history of the retained versions
-     * @param retained null in format version 1
      */
-    record Contents(
+    private record Contents(
             int formatVersion,
             @Nullable Blob jar,
             List<Schema> schemas,
             int schemaIndex,
-            List<VersionHistory.Entry> versions,
-            @Nullable RetainedVersions retained) {
-        static Contents fetchContents(ClusterFile cluster, ApplicationPeers nodes) throws IOException {
-            return fetchContents(Deployment.fetchSetting(new AdminClient(cluster)), nodes);
-        }
-
-        /** The jar and the schemas are those of deployment, even if a deploy has since added to the nodes' histories. */
-        static Contents fetchContents(Deployment deployment, ApplicationPeers nodes) throws IOException {
-            VersionHistory history = nodes.fetchVersionHistory();
-            RetainedVersions retained = RetainedVersions.readVersions(deployment, history, nodes::fetchPart);
-            if (deployment.usesConfiguredApplication()) {
-                retained = retained.openVersions(List.of(history.requireConfigured()));
+            List<LegacyVersion> legacyVersions) {
+        static Contents decodeJson(byte[] json) throws IOException {
+            int version = Documents.readFormatVersion(json);
+            UnsupportedFormatException.checkVersion(CONTENTS_NAME, version, 1, FORMAT_VERSION);
+            if (version == FORMAT_VERSION) {
+                return Documents.decodeJson(json, Contents.class);
             }
-            retained = retained.expireVersions(listLostVersions(retained, history, nodes));
-            List<Version> versions = listVersions(retained);
+            LegacyArchiveContents legacy = Documents.decodeJson(json, LegacyArchiveContents.class);
             return new Contents(
-                    FORMAT_VERSION,
-                    deployment.engines().jar() != null
-                            ? deployment.engines().jar()
-                            : history.requireConfigured().jar(),
-                    nodes.fetchSchemaHistory(deployment, history),
-                    deployment.engines().schemaIndex(),
-                    history.entries().stream()
-                            .filter(entry -> versions.contains(entry.version()))
-                            .toList(),
-                    retained);
-        }
-
-        /** Returns the jars that an earlier release had expired, and of which it has kept no copy. */
-        private static List<Version> listLostVersions(
-                RetainedVersions retained, VersionHistory history, ApplicationPeers nodes) {
-            List<Version> lostVersions = new ArrayList<>();
-            for (RetainedVersions.Entry entry : retained.listUnexpiredEntries()) {
-                if (entry.lastIdMs() != Long.MAX_VALUE
-                        && history.listOutdatedVersions().contains(entry.version())) {
-                    try {
-                        for (String digest : entry.version().listPartDigests()) {
-                            nodes.fetchPart(digest);
-                        }
-                    } catch (IOException _) {
-                        lostVersions.add(entry.version());
-                    }
-                }
-            }
-            return lostVersions;
-        }
-
-        private static List<Version> listVersions(RetainedVersions retained) {
-            return retained.listUnexpiredEntries().stream()
-                    .map(RetainedVersions.Entry::version)
-                    .toList();
-        }
-
-        RetainedVersions selectRetainedVersions() {
-            return retained != null
-                    ? retained
-                    : RetainedVersions.EMPTY.openVersions(
-                            versions.stream().map(VersionHistory.Entry::version).toList());
-        }
-
-        Schema selectRunningSchema() {
-            return schemas.get(schemaIndex);
+                    FORMAT_VERSION, legacy.jar(), legacy.schemas(), legacy.schemaIndex(), legacy.listLegacyVersions());
         }
 
         List<String> listPartDigests() {
-            return Stream.concat(Stream.of(new Version(jar, null)), listVersions(selectRetainedVersions()).stream())
-                    .flatMap(version -> version.listPartDigests().stream())
+            return Stream.concat(
+                            Stream.ofNullable(jar).map(Blob::partDigests),
+                            legacyVersions.stream().map(LegacyVersion::jarPartDigests))
+                    .flatMap(List::stream)
                     .distinct()
                     .toList();
         }
@@ -122,65 +77,112 @@ public final class ApplicationArchive {
 
     public ApplicationArchive(Backup backup) throws IOException {
         this.backup = backup;
-        this.contents = Deployment.decodeDocument(backup.readAttachment(CONTENTS_NAME), Contents.class, FORMAT_VERSION);
+        this.contents = Contents.decodeJson(backup.readAttachment(CONTENTS_NAME));
     }
 
     /** Returns the attachments for a backup of cluster. Call it after the cut, since a version can run on earlier data. */
     public static Map<String, Attachment> fetchAttachments(ClusterFile cluster) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Contents contents = Contents.fetchContents(cluster, nodes);
+        Deployment deployment = Deployer.fetchDeployment(new AdminClient(cluster));
+        Release running = deployment.engines();
+        Contents contents = new Contents(
+                FORMAT_VERSION,
+                running.jar(),
+                running.readHistory(nodes::fetchPart).schemas(),
+                running.schemaIndex(),
+                LegacyVersions.readVersions(deployment, nodes::fetchPart));
         Map<String, Attachment> attachments = new TreeMap<>();
-        attachments.put(CONTENTS_NAME, () -> Deployment.MAPPER.writeValueAsBytes(contents));
+        attachments.put(CONTENTS_NAME, () -> Documents.encodeJson(contents));
         for (String digest : contents.listPartDigests()) {
             attachments.put(PART_PREFIX + digest, () -> nodes.fetchPart(digest));
         }
         return attachments;
     }
 
-    /** Throws ConfigurationException if the backup has no jar to install, and cluster's application cannot read it. */
+    /** Throws ConfigurationException if cluster cannot change to the backup's application. */
     public void checkCluster(ClusterFile cluster) throws IOException {
+        AdminClient admin = new AdminClient(cluster);
+        Release running = Deployer.fetchDeployment(admin).engines();
+        Schema runningSchema = running.readHistory(new ApplicationPeers(cluster)::fetchPart)
+                .schemas()
+                .get(running.schemaIndex());
         if (contents.jar() != null) {
-            ApplicationCode.loadJar(contents.jar().readContent(this::readPart));
+            requireNoOutdatedFrontEnd(
+                    admin, runningSchema, loadJar(contents.jar()).schema());
             return;
         }
-        Schema candidate =
-                Contents.fetchContents(cluster, new ApplicationPeers(cluster)).selectRunningSchema();
-        List<String> problems =
-                SchemaComparison.findProblems(contents.schemas(), contents.selectRunningSchema(), candidate, false);
-        if (!problems.isEmpty()) {
+        Schema backupSchema = contents.schemas().get(contents.schemaIndex());
+        if (!SchemaComparison.findProblems(contents.schemas(), backupSchema, runningSchema, running.jar() == null)
+                .isEmpty()) {
             throw new ConfigurationException(
                     "the backup is of the bundled application, and this cluster runs an incompatible one;"
                             + " create the cluster without --application");
         }
     }
 
-    /** Makes cluster, which must have no data of its own, run the backup's application. */
+    /** Makes cluster, which must have no data of its own, run the backup's application with the backup's history. */
     public void installApplication(ClusterFile cluster, Consumer<String> progress) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Deployment deployment = Deployment.fetchSetting(new AdminClient(cluster));
-        Contents running = Contents.fetchContents(deployment, nodes);
+        AdminClient admin = new AdminClient(cluster);
+        Deployment deployment = Deployer.fetchDeployment(admin);
         for (String digest : contents.listPartDigests()) {
             nodes.uploadPart(readPart(digest));
         }
-        RetainedVersions retained = contents.selectRetainedVersions()
-                .addUnusedVersions(nodes.fetchVersionHistory().listVersions());
-        Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
-        Deployer deployer = new Deployer(cluster, progress, restorer::requireUnfinishedRestore);
-        boolean isInstalled = Objects.equals(contents.jar(), running.jar())
-                && contents.schemas().equals(running.schemas())
-                && deployment.listReleases().stream().allMatch(deployment.engines()::equals);
-        if (contents.jar() == null || isInstalled) {
-            deployer.installRetainedVersions(retained);
-        } else {
-            deployer.installJar(contents.jar(), contents.schemas(), contents.schemaIndex(), retained);
+        Release running = deployment.engines();
+        ApplicationHistory runningHistory = running.readHistory(nodes::fetchPart);
+        ApplicationDescriptor application = contents.jar() != null
+                ? loadJar(contents.jar())
+                : new ApplicationDescriptor(
+                        running.applicationId(),
+                        running.jar(),
+                        runningHistory.schemas().get(running.schemaIndex()));
+        boolean keepsApplication = application.id().equals(running.applicationId());
+        Release release = new ApplicationHistory(contents.schemas(), runningHistory.configuredIds())
+                .createRelease(
+                        deployment.getNextVersion(),
+                        application,
+                        keepsApplication ? running.origin() : Origin.COMMAND,
+                        nodes::uploadPart);
+        Blob legacyVersions = LegacyVersions.writeVersions(contents.legacyVersions(), nodes::uploadPart);
+        boolean isInstalled = keepsApplication
+                && deployment.staged().version() == 0
+                && release.history().equals(running.history())
+                && Objects.equals(legacyVersions, deployment.legacyVersions());
+        if (!isInstalled) {
+            Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
+            new Deployer(cluster, progress).deployRelease(deployment, release, current -> {
+                restorer.requireUnfinishedRestore();
+                return current.stageRelease(release, legacyVersions);
+            });
         }
-        // Until a deploy, the nodes' histories hold the schemas.
-        nodes.announceVersions(VersionHistory.EMPTY.mergeEntries(contents.versions()));
     }
 
     /** Returns the table from jarFile, or if that is null from the backup's application. */
     public Table<?> resolveTable(String tableName, @Nullable Path jarFile) throws IOException {
         return TableResolver.resolveTable(contents.schemas(), contents.jar(), this::readPart, tableName, jarFile);
+    }
+
+    /** A node that misses the restore would encode the calls of a function that both schemas have in the wrong way. */
+    private static void requireNoOutdatedFrontEnd(AdminClient admin, Schema running, Schema restored) {
+        Schema runningFunctions = new Schema(List.of(), running.functions());
+        if (SchemaComparison.findProblems(
+                        List.of(runningFunctions), runningFunctions, new Schema(List.of(), restored.functions()), true)
+                .isEmpty()) {
+            return;
+        }
+        List<Integer> nodeIds = admin.getClusterStatus().nodes().stream()
+                .filter(node -> node.applicationVersion() == null)
+                .map(ClusterStatus.NodeSummary::nodeId)
+                .toList();
+        if (!nodeIds.isEmpty()) {
+            throw new ConfigurationException(
+                    "the backup redefines functions of this cluster's application, so all nodes"
+                            + " must take part; start or remove nodes " + nodeIds);
+        }
+    }
+
+    private ApplicationDescriptor loadJar(Blob jar) throws IOException {
+        return ApplicationCode.loadJar(jar.readContent(this::readPart)).describeApplication(_ -> {});
     }
 
     private byte[] readPart(String digest) throws IOException {

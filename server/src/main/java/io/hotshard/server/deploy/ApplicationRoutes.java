@@ -3,9 +3,12 @@ package io.hotshard.server.deploy;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.Documents;
 import io.hotshard.server.http.Access;
 import io.hotshard.server.http.ApiResponse;
 import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.legacy.LegacyNodeReport;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -13,33 +16,28 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The administrative routes through which jars reach the nodes. No route activates a jar. */
-record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment, VersionRegistry versions) {
+record ApplicationRoutes(
+        ApplicationFiles files,
+        ApplicationStore store,
+        @Nullable LegacyNodeReport legacyReport) {
     static final String DEPLOYMENT_PATH = "/v1/admin/application/deployment";
-    static final String VERSIONS_PATH = "/v1/admin/application/versions";
-    static final String ANNOUNCEMENT_PATH = "/v1/admin/application/announce";
+    static final String LEGACY_REPORT_PATH = "/v1/admin/application/legacy-report";
     static final String UPLOAD_PATH = "/v1/admin/application/upload";
     static final String PARTS_PATH = "/v1/admin/application/parts/";
     static final String PART_CONTENT_TYPE = "application/octet-stream";
 
     void addTo(HttpRouter router) {
-        router.addRoute(
-                HttpMethod.GET,
-                DEPLOYMENT_PATH,
-                Access.ADMIN,
-                _ -> respondOffLoop(() -> ApiResponse.createJson(deployment.get())));
-        router.addRoute(
-                HttpMethod.GET,
-                VERSIONS_PATH,
-                Access.ADMIN,
-                _ -> respondOffLoop(() -> ApiResponse.createJson(versions.getHistory())));
-        router.addRoute(
-                HttpMethod.POST,
-                ANNOUNCEMENT_PATH,
-                Access.ADMIN,
-                request -> respondOffLoop(() -> mergeHistory(request.body())));
+        router.addRoute(HttpMethod.GET, DEPLOYMENT_PATH, Access.ADMIN, _ -> respondOffLoop(this::readDeployment));
+        if (legacyReport != null) {
+            router.addRoute(
+                    HttpMethod.GET,
+                    LEGACY_REPORT_PATH,
+                    Access.ADMIN,
+                    _ -> respondOffLoop(() -> createResponse(legacyReport)));
+        }
         router.addRoute(
                 HttpMethod.GET,
                 PARTS_PATH,
@@ -50,16 +48,24 @@ record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment
     }
 
     private ApiResponse readPart(String digest) throws IOException {
-        byte[] part = files.findPart(digest);
+        byte[] part = store.findPart(digest);
         if (part == null) {
             throw new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "this node lacks part " + digest);
         }
         return new ApiResponse(HttpResponseStatus.OK, PART_CONTENT_TYPE, part);
     }
 
-    private ApiResponse mergeHistory(byte[] json) throws IOException {
-        versions.receiveAnnouncement(VersionHistory.decodeJson(json));
-        return ApiResponse.createJson(Map.of("status", "OK"));
+    private ApiResponse readDeployment() {
+        Deployment deployment = store.getState().deployment();
+        if (deployment == null || deployment.revision() == 0) {
+            throw new HotshardException(
+                    ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "this node has no deployment from the directory");
+        }
+        return createResponse(deployment);
+    }
+
+    private static ApiResponse createResponse(Record document) {
+        return new ApiResponse(HttpResponseStatus.OK, "application/json", Documents.encodeJson(document));
     }
 
     private ApiResponse storePart(byte[] part) throws IOException {

@@ -4,6 +4,8 @@ import io.hotshard.api.Table;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.Schema.TableSchema;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.Release;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
@@ -17,24 +19,20 @@ public final class TableResolver {
     private TableResolver() {}
 
     /**
-     * Returns the table from jarFile, or if that is null from the deployed jar or else the bundled application. Rows
+     * Returns the table from jarFile, or if that is null from the running application. Rows
      * are requested by table ID, so a declaration that the cluster has never run would read another table or none.
      */
     public static Table<?> resolveTable(ClusterFile cluster, String tableName, @Nullable Path jarFile)
             throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Deployment deployment = Deployment.fetchSetting(new AdminClient(cluster));
+        Release running = Deployer.fetchDeployment(new AdminClient(cluster)).engines();
         return resolveTable(
-                nodes.fetchSchemaHistory(deployment, nodes.fetchVersionHistory()),
-                deployment.engines().jar(),
-                nodes::fetchPart,
-                tableName,
-                jarFile);
+                running.readHistory(nodes::fetchPart).schemas(), running.jar(), nodes::fetchPart, tableName, jarFile);
     }
 
     static Table<?> resolveTable(
             List<Schema> schemas,
-            @Nullable Blob deployedJar,
+            @Nullable Blob runningJar,
             Blob.PartReader parts,
             String tableName,
             @Nullable Path jarFile)
@@ -46,8 +44,8 @@ public final class TableResolver {
         if (!tableNames.contains(tableName)) {
             throw new ConfigurationException("table '" + tableName + "' is not one of " + tableNames);
         }
-        LoadedApplication application = jarFile == null && deployedJar != null
-                ? LoadedApplication.loadJar(deployedJar.readContent(parts), 0)
+        LoadedApplication application = jarFile == null && runningJar != null
+                ? LoadedApplication.loadJar(runningJar.readContent(parts), 0)
                 : LoadedApplication.loadFile(jarFile);
         Table<?> table = application.catalog().findTable(tableName);
         if (table == null || !clusterTables.contains(Schema.describeTable(table))) {

@@ -1,5 +1,6 @@
 package io.hotshard.server.warmup;
 
+import io.hotshard.api.Application;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -20,7 +21,7 @@ public final class WarmUps {
     private final Path directory;
     private final WarmUp first;
     private WarmUp latest;
-    private long applicationVersion;
+    private Application latestApplication;
 
     public WarmUps(NodeConfig config, LoadedApplication application, @Nullable NodeTls tls, Path directory) {
         this.config = config;
@@ -28,7 +29,7 @@ public final class WarmUps {
         this.directory = directory;
         this.first = new WarmUp(config, application, tls);
         this.latest = first;
-        this.applicationVersion = application.catalog().getVersion();
+        this.latestApplication = application.application();
     }
 
     /** A later warm-up does not count, because it runs on all nodes at once and none is a better leader. */
@@ -44,15 +45,17 @@ public final class WarmUps {
 
     /** Warms up a new version once the node is idle. Until then, real calls compile it and need the CPU time. */
     public synchronized void followApplication(LoadedApplication application) {
-        if (application.catalog().getVersion() == applicationVersion) {
+        if (application.application().getClass() == latestApplication.getClass()) {
             return;
         }
-        applicationVersion = application.catalog().getVersion();
+        latestApplication = application.application();
         if (latest.cancelAndWait()) {
             latest = new WarmUp(config, application, tls);
             latest.startInBackground(directory, () -> !WarmUp.isProcessIdle());
         } else {
-            LOGGER.warn("version={} is not warmed up, because an earlier warm-up is blocked", applicationVersion);
+            LOGGER.warn(
+                    "version={} is not warmed up, because an earlier warm-up is blocked",
+                    application.catalog().getVersion());
         }
     }
 

@@ -1,15 +1,16 @@
 package io.hotshard.server.deploy;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,15 +31,14 @@ final class UploadRetentionTest {
         // This is the file's age after a step of twice UPLOAD_RETENTION.
         Instant uploadTime = Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION.multipliedBy(2));
         Files.setLastModifiedTime(directory.resolve(DIGEST), FileTime.from(uploadTime));
-        files.writeDeployment(Deployment.INITIAL);
-        assertEquals(List.of(DIGEST), files.listJarPartsPrecedingDeployment());
+        files.writeState(DurableState.EMPTY);
 
         monotonicNs += ApplicationFiles.UPLOAD_RETENTION.toNanos() - 1;
-        files.deleteUnusedPart(DIGEST);
+        files.deleteUnusedParts(Set.of());
         assertTrue(files.containsPart(DIGEST), "the part was deleted before UPLOAD_RETENTION had elapsed");
 
         monotonicNs++;
-        files.deleteUnusedPart(DIGEST);
+        files.deleteUnusedParts(Set.of());
         assertFalse(files.containsPart(DIGEST), "the part is stored after UPLOAD_RETENTION has elapsed");
     }
 }

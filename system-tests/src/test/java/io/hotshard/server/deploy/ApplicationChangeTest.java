@@ -84,8 +84,7 @@ final class ApplicationChangeTest {
         restartNode(0);
         assertResponsesRepeat(0);
 
-        // The first release stored only deployments and jars.
-        Files.delete(cluster.getNodeDirectory(0).path().resolve("data/application/versions"));
+        Files.delete(cluster.getNodeDirectory(0).path().resolve("data/application/state"));
         restartNode(0);
         assertResponsesRepeat(0);
 
@@ -151,14 +150,45 @@ final class ApplicationChangeTest {
     }
 
     @Test
-    void tellsPeersOfCompatibleReplacement() throws IOException {
+    void deploysReplacementOfOneNodeToAllAndRollsItBack() throws IOException {
+        startCluster(3);
+        executeRequest(1, "{\"id\": 1, \"amount\": 5000}");
+
+        replaceJar(0, LIMITED);
+        restartNode(0);
+
+        waitForLargeAdditions("amount exceeds 1000");
+        assertResponsesRepeat(2);
+
+        // The earlier jar of these nodes is no rollback.
+        restartNode(1);
+        cluster.stopNode(2);
+        cluster.deleteData(2);
+        cluster.startAllNodes();
+        assertEquals(1, Deployer.fetchDeployment(cluster.admin).staged().version());
+
+        replaceJar(0, ADDER);
+        restartNode(0);
+
+        waitForLargeAdditions("\"OK\"");
+    }
+
+    @Test
+    void ignoresReplacementAfterDeployCommand() throws IOException {
+        startCluster(1);
+        deployJar(LIMITED);
+
+        replaceJar(0, SWAPPED);
+        restartNode(0);
+
+        waitForLargeAdditions("amount exceeds 1000");
+    }
+
+    @Test
+    void refusesReplacementThatConflictsWithThatOfAnotherNode() throws IOException {
         startCluster(3);
         replaceJar(0, EXTENDED);
         restartNode(0);
-        ApplicationPeers peer =
-                new ApplicationPeers(cluster.file, () -> List.of(cluster.file.getNode(1)), TestCluster.TIMEOUT);
-        cluster.waitForStatus(
-                _ -> assertDoesNotThrow(peer::fetchVersionHistory).entries().size() == 2);
         stopAllNodes();
 
         replaceJar(1, ADDER.insertCode("addition", ", @Nullable Long limit"));
@@ -191,14 +221,20 @@ final class ApplicationChangeTest {
         replaceJar(2, ADDER);
         cluster.startNode(2);
         cluster.startNode(0);
-        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
-                .contains("version=0 of the application refuses the call"));
-        // Only a shard can confirm that version, and after a restart with an empty disk the shards need a recovery.
+        // After a restart with an empty disk, the shards need a recovery.
         cluster.startNode(1);
         CommandRunner.runCommand(
                 0, "recover", "--accept-data-loss", "--cluster=" + directory.resolve("cluster/cluster.json"));
         cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
                 .contains("id is required"));
+    }
+
+    private void waitForLargeAdditions(String expectedText) throws IOException {
+        for (ClusterFile.Node node : cluster.file.nodes()) {
+            cluster.waitForStatus(_ -> assertDoesNotThrow(
+                            () -> postAddition(node.id(), RequestId.generate(), "{\"id\": 2, \"amount\": 5000}"))
+                    .contains(expectedText));
+        }
     }
 
     private void startCluster(int nodeCount) throws IOException {

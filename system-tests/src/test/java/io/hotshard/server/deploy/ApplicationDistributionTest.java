@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterResizer;
+import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.LoopbackPorts;
@@ -43,19 +45,13 @@ final class ApplicationDistributionTest {
         createCluster(3).startAllNodes();
         byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction("other", "").buildJar(directory));
         new Deployer(cluster.file, _ -> {}).deployJar(jar, false);
-        // Closing the replaced version changes the deployment once more, which would store the files too.
-        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> Deployment.fetchSetting(cluster.admin))
-                                .revision()
-                        > 3
-                && assertDoesNotThrow(() -> openFiles(2).readDeployment()).revision() > 3);
         ApplicationFiles files = openFiles(2);
 
         Files.move(files.directory(), directory.resolve("removed"));
         Files.createDirectory(files.directory());
 
-        cluster.waitForStatus(_ -> files.containsPart(Blob.computeDigest(jar))
-                && Files.exists(files.directory().resolve("versions")));
-        assertEquals(1, files.readDeployment().engines().version());
+        cluster.waitForStatus(_ -> files.containsPart(Blob.computeDigest(jar)) && files.hasStateFile());
+        assertEquals(1, files.readState().deployment().engines().version());
     }
 
     @Test
@@ -66,8 +62,9 @@ final class ApplicationDistributionTest {
         cluster.waitForStatus(status ->
                 status.directory().leaderNodeId() != null && status.directory().leaderNodeId() != 2);
         new Deployer(cluster.file, _ -> {}).deployJar(jar, false);
+        // A node would restore a deleted part from the other.
         for (int nodeId = 0; nodeId < 3; nodeId++) {
-            Files.deleteIfExists(openFiles(nodeId).directory().resolve(Blob.computeDigest(jar)));
+            Files.writeString(openFiles(nodeId).directory().resolve(Blob.computeDigest(jar)), "damaged");
         }
 
         cluster.admin.partitionNode(2, Duration.ofMillis(1));
@@ -88,9 +85,32 @@ final class ApplicationDistributionTest {
         waitForApplication(nodeId, 0);
     }
 
+    /** The added node has another admin token, so every HTTP request that it sends to a peer fails. */
+    @Test
+    void givesApplicationOfInitWithoutHttpRequestToPeer() throws IOException {
+        createCluster(1).startAllNodes();
+        replaceInitialNode();
+        int nodeId = registerNode();
+        Path configFile = cluster.getNodeDirectory(nodeId).getConfigFile();
+        String adminToken = cluster.file.adminToken();
+        Files.writeString(
+                configFile, Files.readString(configFile).replace(adminToken, new StringBuilder(adminToken).reverse()));
+
+        cluster.startNode(nodeId);
+
+        ClusterFile file = ClusterFile.readFile(getClusterFilePath());
+        NodeHttpClient http = new NodeHttpClient(file, file.token(), TestCluster.TIMEOUT);
+        new AdminClient(file.withoutNode(nodeId))
+                .waitForState(
+                        _ -> assertDoesNotThrow(() -> http.sendPost(
+                                        file.getNode(nodeId), "/v1/functions/getCounter", Map.of(), "{\"id\":1}"))
+                                .isOk(),
+                        TestCluster.TIMEOUT);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restartsHistoryThatNoRunningNodeHas(boolean isOneNodeDown) throws IOException {
+    void restoresApplicationFilesThatNoRunningNodeHas(boolean isOneNodeDown) throws IOException {
         createCluster(1).startAllNodes();
         replaceInitialNode();
         addNode();
@@ -98,7 +118,7 @@ final class ApplicationDistributionTest {
         waitForApplication(1, 0);
         cluster.close();
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
-            openFiles(nodeId).writeHistory(VersionHistory.EMPTY);
+            Files.move(openFiles(nodeId).directory(), directory.resolve("removed-" + nodeId));
         }
 
         for (int nodeId = 1; nodeId <= (isOneNodeDown ? 2 : 3); nodeId++) {
@@ -178,11 +198,15 @@ final class ApplicationDistributionTest {
     }
 
     private int addNode() throws IOException {
-        NodeAddress address = LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(1), 1)
-                .getFirst();
-        int nodeId = new ClusterResizer(getClusterFilePath()).addNode(address, false);
+        int nodeId = registerNode();
         cluster.startNode(nodeId);
         return nodeId;
+    }
+
+    private int registerNode() throws IOException {
+        NodeAddress address = LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(1), 1)
+                .getFirst();
+        return new ClusterResizer(getClusterFilePath()).addNode(address, false);
     }
 
     private void waitForApplication(int nodeId, long version) throws IOException {

@@ -3,6 +3,7 @@ package io.hotshard.server.deploy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
@@ -55,8 +56,8 @@ final class CounterCluster implements AutoCloseable {
     JsonNode callOverHttp(int nodeId, String functionName, String argumentsJson) throws IOException {
         Map<String, String> headers =
                 Map.of("Idempotency-Key", RequestId.generate().toString());
-        return Deployment.MAPPER.readTree(
-                http.sendPost(file.getNode(nodeId), "/v1/functions/" + functionName, headers, argumentsJson)
+        return new ObjectMapper()
+                .readTree(http.sendPost(file.getNode(nodeId), "/v1/functions/" + functionName, headers, argumentsJson)
                         .body());
     }
 

@@ -3,6 +3,7 @@ package io.hotshard.server.deploy;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;

@@ -1,16 +1,17 @@
 package io.hotshard.server.deploy;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.RequestId;
+import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;
-import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,6 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What deploys leave behind: a front end with the earlier version, and the jars of expired versions. */
+/** What deploys leave behind: a front end with the earlier version, and the jars of replaced versions. */
 final class DeployRemnantTest {
     private static final int DELETION_DELAY_MS = 2000;
 
@@ -41,7 +41,6 @@ final class DeployRemnantTest {
     @Test
     void doesNotReportDeployedFunctionAsUnknown() throws IOException {
         startCluster(3);
-        // The last node to start has its peers' history, so it does not ask them again by HTTP.
         cluster.admin.partitionNode(2, TestCluster.TIMEOUT);
         cluster.waitForStatus(status ->
                 status.directory().leaderNodeId() != null && status.directory().leaderNodeId() != 2);
@@ -60,21 +59,11 @@ final class DeployRemnantTest {
     }
 
     @Test
-    void deletesJarOfExpiredVersion() throws IOException, InterruptedException {
+    void deletesJarOfReplacedVersion() throws IOException, InterruptedException {
         startCluster(1);
         String digest = Blob.computeDigest(deployFunction("first"));
         String runningDigest = Blob.computeDigest(deployFunction("second"));
 
-        // Waiting for the expiry would take minutes.
-        Deployment deployment = Deployment.fetchSetting(cluster.admin);
-        Set<Version> usedVersions = Set.of(deployment.engines().toVersion());
-        RetainedVersions retained = RetainedVersions.readVersions(
-                        deployment, VersionHistory.EMPTY, new ApplicationPeers(cluster.file)::fetchPart)
-                .closeEntries(usedVersions, System.currentTimeMillis(), Long.MAX_VALUE);
-        if (retained.listUnexpiredEntries().size() != 1) {
-            throw new IllegalStateException("earlier versions have not expired: " + retained);
-        }
-        new Deployer(cluster.file, _ -> {}).installRetainedVersions(retained);
         Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
         ApplicationFiles files = new ApplicationFiles(partDirectory);
         restartNode();
@@ -83,7 +72,7 @@ final class DeployRemnantTest {
         expireUploads(partDirectory);
         restartNode();
 
-        assertFalse(files.containsPart(digest), "the expired jar is still stored as " + digest);
+        assertFalse(files.containsPart(digest), "the replaced jar is still stored as " + digest);
         assertTrue(files.containsPart(runningDigest), "the running jar was deleted");
         restartNode();
         assertTrue(postCall(0, "second").contains("\"OK\""));
@@ -115,14 +104,23 @@ final class DeployRemnantTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"Switching the shards", "Switching the HTTP front ends"})
-    void reportsInterruptedDeployUntilItIsRepeated(String interruptedStep) throws IOException {
+    void completesInterruptedDeploy(String interruptedStep) throws IOException {
         startCluster(1);
 
         interruptDeploy("added", interruptedStep);
 
+        cluster.waitForStatus(status -> status.operations().isEmpty()
+                && assertDoesNotThrow(() -> postCall(0, "added")).contains("\"OK\""));
+    }
+
+    @Test
+    void reportsDeployThatCannotCompleteUntilAnotherReplacesIt() throws IOException {
+        startCluster(1);
+
+        stageFunction("lost");
+
         assertEquals(
-                List.of("deploying version 1; repeat the deploy or restore if it was interrupted"),
-                cluster.admin.getClusterStatus().operations());
+                List.of("deploying version 1"), cluster.admin.getClusterStatus().operations());
         deployFunction("added");
         assertEquals(List.of(), cluster.admin.getClusterStatus().operations());
     }
@@ -130,7 +128,7 @@ final class DeployRemnantTest {
     @Test
     void deletesInterruptedUploadAfterNextDeploy() throws IOException, InterruptedException {
         startCluster(1);
-        String retainedDigest = Blob.computeDigest(deployFunction("first"));
+        deployFunction("first");
         byte[] jarPrefix = new byte[Blob.PART_BYTES + 1000];
         new SplittableRandom(1).nextBytes(jarPrefix);
         List<String> uploadedDigests = Blob.writeContent(jarPrefix, new ApplicationPeers(cluster.file)::uploadPart)
@@ -139,7 +137,7 @@ final class DeployRemnantTest {
         ApplicationFiles files = new ApplicationFiles(partDirectory);
         expireUploads(partDirectory);
 
-        deployFunction("second");
+        String runningDigest = Blob.computeDigest(deployFunction("second"));
         restartNode();
         long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
         while (uploadedDigests.stream().anyMatch(files::containsPart) && System.nanoTime() - deadlineNs < 0) {
@@ -148,7 +146,7 @@ final class DeployRemnantTest {
 
         assertEquals(
                 List.of(), uploadedDigests.stream().filter(files::containsPart).toList(), "the stored parts");
-        assertTrue(files.containsPart(retainedDigest), "the retained jar was deleted");
+        assertTrue(files.containsPart(runningDigest), "the running jar was deleted");
         restartNode();
         assertTrue(postCall(0, "second").contains("\"OK\""));
     }
@@ -160,13 +158,11 @@ final class DeployRemnantTest {
         deployFunction("first");
         Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
         ApplicationFiles files = new ApplicationFiles(partDirectory);
-        waitUntilEarlierVersionsAreClosed(files);
         byte[] jar =
                 Files.readAllBytes(CounterJar.BASE.addFunction("second", "").buildJar(directory));
         new ApplicationPeers(cluster.file).uploadPart(jar);
         Files.setLastModifiedTime(
-                partDirectory.resolve("deployment"),
-                FileTime.from(Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION)));
+                partDirectory.resolve("state"), FileTime.from(Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION)));
         expireUploads(partDirectory);
 
         restartNode();
@@ -174,43 +170,16 @@ final class DeployRemnantTest {
         assertTrue(files.containsPart(Blob.computeDigest(jar)), "the uploaded jar was deleted");
     }
 
-    @Test
-    void listsNoDocumentAsJarPart() throws IOException {
-        ApplicationFiles files = new ApplicationFiles(directory);
-        Blob jar = Blob.writeContent(new byte[] {'P', 'K'}, files::storeUpload);
-        Blob retained = RetainedVersions.EMPTY.writeBlob(files::storeUpload);
-        files.writeDeployment(Deployment.INITIAL);
-        expireUploads(directory);
-        files.writeDeployment(Deployment.INITIAL.replaceRetainedVersions(retained));
-        // The file system's clock can lag behind that of expireUploads.
-        Files.setLastModifiedTime(directory.resolve("deployment"), FileTime.from(Instant.now()));
-
-        assertEquals(jar.partDigests(), files.listJarPartsPrecedingDeployment());
-    }
-
-    /** The deployment then stays unchanged until a version expires. */
-    private static void waitUntilEarlierVersionsAreClosed(ApplicationFiles files)
-            throws IOException, InterruptedException {
-        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
-        while (RetainedVersions.readVersions(files.readDeployment(), VersionHistory.EMPTY, files::findPart)
-                        .entries()
-                        .stream()
-                        .filter(entry -> !entry.closed())
-                        .count()
-                > 1) {
-            if (System.nanoTime() - deadlineNs > 0) {
-                throw new IllegalStateException("an earlier version is still open");
-            }
-            Thread.sleep(100);
-        }
-    }
-
-    /** Interrupts a deploy before it switches the shards. Returns the digest of its jar. */
+    /** Stages a release whose history no node has. Returns the digest of its uploaded jar. */
     private String stageFunction(String name) throws IOException {
-        return interruptDeploy(name, "Switching");
+        byte[] jar = StagedJars.stageJarWithoutUpload(
+                        cluster, CounterJar.BASE.addFunction(name, "").buildJar(directory))
+                .getFirst();
+        new ApplicationPeers(cluster.file).uploadPart(jar);
+        return Blob.computeDigest(jar);
     }
 
-    private String interruptDeploy(String name, String interruptedStep) throws IOException {
+    private void interruptDeploy(String name, String interruptedStep) throws IOException {
         byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction(name, "").buildJar(directory));
         Deployer deployer = new Deployer(cluster.file, step -> {
             if (step.startsWith(interruptedStep)) {
@@ -218,7 +187,6 @@ final class DeployRemnantTest {
             }
         });
         assertThrows(CancellationException.class, () -> deployer.deployJar(jar, true));
-        return Blob.computeDigest(jar);
     }
 
     private static void expireUploads(Path partDirectory) throws IOException {

@@ -24,8 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Two nodes make their first start at once, so each loads its application before the other serves HTTP. */
 final class IncompatibleFirstStartTest {
@@ -72,9 +70,6 @@ final class IncompatibleFirstStartTest {
 
     /** Each shard has one replica, because a new shard serves only once all its replicas have started. */
     @Test
-    @ExpectedToFail(
-            value = "the wait for unreachable nodes ends after 10 s",
-            withExceptions = AssertionFailedError.class)
     void executesNoIncompatibleJarOfMajorityWhileAnotherNodeIsDown() throws IOException {
         CounterJar baseJar = CounterJar.BASE.addFunction("added", "");
         Path firstJar = baseJar.appendField("long", "price", "0").buildJar(directory);

@@ -4,12 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
+import io.hotshard.cluster.deployment.Documents;
+import io.hotshard.cluster.deployment.Release;
+import io.hotshard.cluster.deployment.Release.Origin;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
-import io.hotshard.server.deploy.Deployment.Release;
-import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 of a restored cluster starts among mock peers. Its configured application does not fit the restored one. */
 final class PeerDeploymentTest {
@@ -38,24 +46,22 @@ final class PeerDeploymentTest {
 
     private TestCluster cluster;
     private Deployment stagedDeployment;
-    private byte[] restoredDeploymentJson;
 
     @BeforeEach
     void createRestoredState() throws IOException {
         Blob.PartWriter writer =
                 part -> bodiesByPath.put(ApplicationRoutes.PARTS_PATH + Blob.computeDigest(part), part);
-        ApplicationCode restored = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
-        Version version = restored.writeVersion(0, writer);
-        VersionHistory history = VersionHistory.EMPTY.recordUse(List.of(version), System.currentTimeMillis(), 0);
-        bodiesByPath.put(ApplicationRoutes.VERSIONS_PATH, history.encodeJson());
-        byte[] schemasJson =
-                Deployment.MAPPER.writeValueAsBytes(new Deployment.SchemaHistory(List.of(restored.describeSchema())));
-        byte[] retainedJson = Deployment.MAPPER.writeValueAsBytes(RetainedVersions.EMPTY);
-        stagedDeployment = Deployment.INITIAL.stageRelease(new Release(RESTORED_VERSION, version.jar(), 0));
-        restoredDeploymentJson = stagedDeployment
-                .switchEngines(Blob.writeContent(schemasJson, writer), Blob.writeContent(retainedJson, writer))
-                .switchFrontEnds()
-                .encodeJson();
+        ApplicationDescriptor restored =
+                ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory)).describeApplication(writer);
+        Release initial = Deployment.createInitial(
+                        ApplicationCode.loadFile(null).describeApplication(writer), writer)
+                .engines();
+        stagedDeployment = Deployment.createRunning(1, initial, null)
+                .stageRelease(
+                        ApplicationHistory.EMPTY.createRelease(RESTORED_VERSION, restored, Origin.COMMAND, writer));
+        bodiesByPath.put(
+                ApplicationRoutes.DEPLOYMENT_PATH,
+                Documents.encodeJson(stagedDeployment.advancePhase().advancePhase()));
         cluster = new TestCluster(directory.resolve("cluster"), 3, Transport.LOOPBACK, Map.of());
     }
 
@@ -65,51 +71,29 @@ final class PeerDeploymentTest {
         cluster.close();
     }
 
-    @Test
-    void loadsRestoredVersionIfFirstDeploymentRequestFails() throws IOException {
-        startPeer(0, this::serveDeploymentAfterHistory);
-
-        assertEquals(RESTORED_VERSION, loadEngineVersion());
-    }
-
-    @Test
-    void ignoresInitialDeploymentOfEmptiedPeer() throws IOException {
-        startPeer(0, this::serveDeploymentAfterHistory);
-        startEmptiedPeer();
-
-        assertEquals(RESTORED_VERSION, loadEngineVersion());
-    }
-
-    @Test
-    void ignoresStaleStoredDeployment() throws IOException {
-        ApplicationFiles files = ApplicationFiles.openDirectory(getApplicationDirectory());
-        files.writeDeployment(stagedDeployment);
-        files.writeHistory(VersionHistory.EMPTY);
-        startPeer(0, this::serveDeploymentAfterHistory);
-
-        assertEquals(RESTORED_VERSION, loadEngineVersion());
-    }
-
-    @Test
-    void staysUncheckedUntilPeerWithHistoryReportsDeployment() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadsRestoredVersionDespiteEmptiedPeer(boolean hasFirstStartMarker) throws IOException {
         startPeer(0, bodiesByPath::get);
-        startEmptiedPeer();
+        startPeer(1, _ -> null);
 
-        assertEquals(UNCHECKED_VERSION, loadEngineVersion());
+        assertEquals(RESTORED_VERSION, loadEngineVersion(hasFirstStartMarker));
     }
 
-    private byte[] serveDeploymentAfterHistory(String path) {
-        if (path.equals(ApplicationRoutes.VERSIONS_PATH)) {
-            bodiesByPath.put(ApplicationRoutes.DEPLOYMENT_PATH, restoredDeploymentJson);
-        }
-        return bodiesByPath.get(path);
+    @Test
+    void ignoresStaleDeployments() throws IOException {
+        ApplicationFiles.openDirectory(getApplicationDirectory()).writeState(new DurableState(stagedDeployment, null));
+        startPeer(0, bodiesByPath::get);
+        startPeer(1, Map.of(ApplicationRoutes.DEPLOYMENT_PATH, Documents.encodeJson(stagedDeployment))::get);
+
+        assertEquals(RESTORED_VERSION, loadEngineVersion(false));
     }
 
-    private void startEmptiedPeer() throws IOException {
-        Map<String, byte[]> emptiedBodiesByPath = Map.of(
-                ApplicationRoutes.DEPLOYMENT_PATH, Deployment.INITIAL.encodeJson(),
-                ApplicationRoutes.VERSIONS_PATH, VersionHistory.EMPTY.encodeJson());
-        startPeer(1, emptiedBodiesByPath::get);
+    @Test
+    void runsNothingUntilItKnowsTheDeployment() throws IOException {
+        startPeer(1, _ -> null);
+
+        assertEquals(UNCHECKED_VERSION, loadEngineVersion(false));
     }
 
     /** The peer responds with status 503 if findBody returns null for the request's path. */
@@ -132,14 +116,14 @@ final class PeerDeploymentTest {
         servers.add(server);
     }
 
-    private long loadEngineVersion() throws IOException {
+    private long loadEngineVersion(boolean isFirstStart) throws IOException {
         NodeConfig config = cluster.getNodeDirectory(2).readConfig();
         try (ApplicationHost host = new ApplicationHost(
                 ApplicationCode.loadFile(null),
                 getApplicationDirectory(),
                 config.createClusterFile(null),
                 config,
-                false)) {
+                isFirstStart)) {
             return host.getEngineCatalog().getVersion();
         }
     }

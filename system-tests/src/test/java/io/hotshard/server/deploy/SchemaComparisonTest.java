@@ -4,6 +4,7 @@ import static io.hotshard.server.application.CounterJar.BASE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.server.application.CounterJar;
@@ -44,9 +45,9 @@ final class SchemaComparisonTest {
     void acceptsBundledApplicationAfterFirstRelease() throws IOException {
         Schema released;
         try (InputStream json = getClass().getResourceAsStream("/released-ticketing-schema.jsonl")) {
-            released = Deployment.MAPPER.readValue(json, Schema.class);
+            released = new ObjectMapper().readValue(json, Schema.class);
         }
-        Schema bundled = ApplicationCode.loadFile(null).describeSchema();
+        Schema bundled = ApplicationCode.loadFile(null).application.catalog().getSchema();
 
         assertEquals(List.of(), SchemaComparison.findProblems(List.of(released), released, bundled, false));
     }

@@ -26,7 +26,7 @@ final class TableResolverTest {
         try (TestCluster cluster = new TestCluster(
                         directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of(), initialJar)
                 .startAllNodes()) {
-            assertRefusal(cluster, "wallets", null, "give --application");
+            assertEquals(3, countFields(cluster, null));
             assertRefusal(cluster, "wallets", labelledJar, "give --application");
             assertRefusal(cluster, "orders", null, "is not one of [wallets]");
             assertEquals(3, countFields(cluster, initialJar));

@@ -1,13 +1,13 @@
-package io.hotshard.server.deploy;
+package io.hotshard.cluster.deployment;
 
 /** The application of a node's configuration would misread the cluster's data, so the node must stop. */
 public final class IncompatibleApplicationException extends Exception {
     private static final long serialVersionUID = 1;
 
-    IncompatibleApplicationException(ApplicationCode code, String problems) {
-        super((code.jar == null ? "the bundled application" : "the node's application jar")
+    public IncompatibleApplicationException(ApplicationDescriptor application, String problems) {
+        super((application.jar() == null ? "the bundled application" : "the node's application jar")
                 + " is incompatible with versions that this cluster has run:" + problems
-                + "\nRestore the previous " + (code.jar == null ? "release or applicationJar" : "jar")
+                + "\nRestore the previous " + (application.jar() == null ? "release or applicationJar" : "jar")
                 + ", and change the application with 'hotshard deploy'.");
     }
 }

@@ -1,4 +1,4 @@
-package io.hotshard.server.deploy;
+package io.hotshard.cluster.deployment;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,20 +10,20 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** Names an immutable byte string by the SHA-256 digests of its parts, each of which fits one HTTP request. */
-record Blob(List<String> partDigests) {
-    static final int PART_BYTES = 512 * 1024;
+public record Blob(List<String> partDigests) {
+    public static final int PART_BYTES = 512 * 1024;
 
     @FunctionalInterface
-    interface PartReader {
+    public interface PartReader {
         byte[] readPart(String digest) throws IOException;
     }
 
     @FunctionalInterface
-    interface PartWriter {
+    public interface PartWriter {
         void writePart(byte[] part) throws IOException;
     }
 
-    static Blob writeContent(byte[] content, PartWriter writer) throws IOException {
+    public static Blob writeContent(byte[] content, PartWriter writer) throws IOException {
         List<String> digests = new ArrayList<>();
         for (int offset = 0; offset < content.length; offset += PART_BYTES) {
             byte[] part = Arrays.copyOfRange(content, offset, Math.min(content.length, offset + PART_BYTES));
@@ -33,7 +33,7 @@ record Blob(List<String> partDigests) {
         return new Blob(digests);
     }
 
-    byte[] readContent(PartReader reader) throws IOException {
+    public byte[] readContent(PartReader reader) throws IOException {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         for (String digest : partDigests) {
             content.writeBytes(reader.readPart(digest));
@@ -41,7 +41,7 @@ record Blob(List<String> partDigests) {
         return content.toByteArray();
     }
 
-    static String computeDigest(byte[] part) {
+    public static String computeDigest(byte[] part) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(part));
         } catch (NoSuchAlgorithmException e) {

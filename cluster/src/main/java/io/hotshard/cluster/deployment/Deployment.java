@@ -1,0 +1,126 @@
+package io.hotshard.cluster.deployment;
+
+import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.cluster.deployment.Release.Origin;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.SettingRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory's setting that decides which application runs. It changes only by compare-and-set: a command or a node
+ * stages a release, and the controller advances it each time that all live nodes have applied the setting.
+ *
+ * @param revision the version of the setting; 0 for the application of init, until the directory has stored it
+ * @param staged the newest release, which every live node loads before any node runs it
+ * @param engines the release that the shards run
+ * @param frontEnds the release whose functions the HTTP front ends offer
+ * @param legacyVersions the applications that ran before the upgrade to this format, until their results expire
+ */
+public record Deployment(
+        int formatVersion,
+        long revision,
+        Release staged,
+        Release engines,
+        Release frontEnds,
+        @Nullable Blob legacyVersions) {
+    public static final String SETTING_NAME = "application";
+
+    private static final int FORMAT_VERSION = 3;
+
+    /** {@link #advancePhase} goes through these in order, and {@link #stageRelease} leads from any to STAGING. */
+    public enum Phase {
+        STAGING,
+        SWITCHING_SHARDS,
+        /** The front ends switch, after which the deploy is complete. */
+        RUNNING
+    }
+
+    public Deployment {
+        if (revision < 0 || !isOrdered(frontEnds, engines) || !isOrdered(engines, staged)) {
+            throw new IllegalStateException("revision=" + revision + " is negative, or the versions of frontEnds="
+                    + frontEnds + ", engines=" + engines + " and staged=" + staged + " do not increase");
+        }
+    }
+
+    public static Deployment createRunning(long revision, Release release, @Nullable Blob legacyVersions) {
+        return new Deployment(FORMAT_VERSION, revision, release, release, release, legacyVersions);
+    }
+
+    /** Returns the deployment of a new cluster. All its nodes derive an equal one from their configuration. */
+    public static Deployment createInitial(ApplicationDescriptor application, Blob.PartWriter writer)
+            throws IOException {
+        return createRunning(
+                0, ApplicationHistory.EMPTY.createRelease(0, application, Origin.CONFIGURATION, writer), null);
+    }
+
+    /** Returns null if json has an earlier format, which {@link DeploymentHost#convertLegacySetting} replaces. */
+    public static @Nullable Deployment decodeJson(byte[] json) throws IOException {
+        int version = Documents.readFormatVersion(json);
+        UnsupportedFormatException.checkVersion(Deployment.class.getSimpleName(), version, 1, FORMAT_VERSION);
+        return version == FORMAT_VERSION ? Documents.decodeJson(json, Deployment.class) : null;
+    }
+
+    /** Returns null unless state has a valid setting of the current format. The nodes report an invalid one. */
+    public static @Nullable Deployment findInState(ClusterState state) {
+        SettingRecord setting = state.findSetting(SETTING_NAME);
+        try {
+            return setting == null ? null : decodeJson(setting.value());
+        } catch (IOException | UnsupportedFormatException _) {
+            return null;
+        }
+    }
+
+    public Phase getPhase() {
+        if (!staged.equals(engines)) {
+            return Phase.STAGING;
+        }
+        return engines.equals(frontEnds) ? Phase.RUNNING : Phase.SWITCHING_SHARDS;
+    }
+
+    public long getNextVersion() {
+        return staged.version() + 1;
+    }
+
+    /** Returns the distinct releases, oldest first. */
+    public List<Release> listReleases() {
+        return Stream.of(frontEnds, engines, staged).distinct().toList();
+    }
+
+    public List<Blob> listBlobs() {
+        return Stream.concat(
+                        listReleases().stream().flatMap(release -> release.listBlobs().stream()),
+                        Stream.ofNullable(legacyVersions))
+                .toList();
+    }
+
+    /** release replaces a staged one that has never run. The caller has checked it against the history of engines. */
+    public Deployment stageRelease(Release release) {
+        return stageRelease(release, legacyVersions);
+    }
+
+    public Deployment stageRelease(Release release, @Nullable Blob newLegacyVersions) {
+        if (release.version() != getNextVersion()) {
+            throw new IllegalStateException("version=" + release.version() + " does not follow staged=" + staged);
+        }
+        return new Deployment(formatVersion, revision + 1, release, engines, frontEnds, newLegacyVersions);
+    }
+
+    public Deployment advancePhase() {
+        return switch (getPhase()) {
+            case STAGING -> new Deployment(formatVersion, revision + 1, staged, staged, frontEnds, legacyVersions);
+            case SWITCHING_SHARDS -> createRunning(revision + 1, engines, legacyVersions);
+            case RUNNING -> throw new IllegalStateException("revision=" + revision + " has no deploy in progress");
+        };
+    }
+
+    public Deployment replaceLegacyVersions(@Nullable Blob newLegacyVersions) {
+        return new Deployment(formatVersion, revision + 1, staged, engines, frontEnds, newLegacyVersions);
+    }
+
+    private static boolean isOrdered(Release older, Release newer) {
+        return older.version() < newer.version() || older.equals(newer);
+    }
+}

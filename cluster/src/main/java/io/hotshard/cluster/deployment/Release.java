@@ -1,0 +1,37 @@
+package io.hotshard.cluster.deployment;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the application.
+ *
+ * @param version 0 for the cluster's first application, and greater for each later one
+ * @param applicationId see {@link ApplicationDescriptor}
+ * @param jar null for the bundled application
+ * @param history the {@link ApplicationHistory} up to and including this release
+ * @param schemaIndex the index of this release's schema in history
+ */
+public record Release(
+        long version, String applicationId, @Nullable Blob jar, Origin origin, Blob history, int schemaIndex) {
+    public enum Origin {
+        /** The application of init, a node's replaced jar, or the bundled application. */
+        CONFIGURATION,
+        /** The deploy or restore command. From then on, the nodes' configured applications are ignored. */
+        COMMAND
+    }
+
+    public ApplicationHistory readHistory(Blob.PartReader reader) throws IOException {
+        return Documents.readBlob(history, ApplicationHistory.class, reader);
+    }
+
+    /** A version number names one application, and never decreases. */
+    boolean canFollow(Release earlier) {
+        return version > earlier.version || (version == earlier.version && applicationId.equals(earlier.applicationId));
+    }
+
+    List<Blob> listBlobs() {
+        return jar == null ? List.of(history) : List.of(history, jar);
+    }
+}

@@ -1,0 +1,149 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
+import io.hotshard.server.legacy.LegacyVersions;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds parts on this node or its peers, and keeps on disk exactly those that the deployment names. Thread-safe. */
+final class ApplicationStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationStore.class);
+
+    private final ApplicationFiles files;
+    private final ApplicationPeers peers;
+    /** What the node's configuration supplies. It is stored only once a deployment names it. */
+    private final Map<String, byte[]> configuredPartsByDigest = new ConcurrentHashMap<>();
+
+    private volatile DurableState state;
+    private volatile boolean hasAllFiles = true;
+
+    ApplicationStore(ApplicationFiles files, ApplicationPeers peers) throws IOException {
+        this.files = files;
+        this.peers = peers;
+        this.state = files.readState();
+    }
+
+    DurableState getState() {
+        return state;
+    }
+
+    void addConfiguredPart(byte[] part) {
+        configuredPartsByDigest.put(Blob.computeDigest(part), part);
+    }
+
+    /** Asks no peer. */
+    byte @Nullable [] findPart(String digest) throws IOException {
+        byte[] part = configuredPartsByDigest.get(digest);
+        return part != null ? part : files.findPart(digest);
+    }
+
+    /** Returns a part, and stores it if it had to be fetched. */
+    byte[] readPart(String digest) throws IOException {
+        byte[] part = findPart(digest);
+        if (part == null) {
+            part = peers.fetchPart(digest);
+            try {
+                files.writePart(part);
+            } catch (IOException e) {
+                LOGGER.debug("Cannot store part {}, which maintainFiles fetches again", digest, e);
+            }
+        }
+        return part;
+    }
+
+    void uploadPart(byte[] part) throws IOException {
+        files.storeUpload(part);
+        if (peers.hasNodes()) {
+            peers.uploadPart(part);
+        }
+    }
+
+    /** The node runs without its files, so a failure is only logged, and {@link #maintainFiles} repeats the writes. */
+    void storeState(DurableState newState) {
+        if (!newState.equals(state)) {
+            state = newState;
+            try {
+                writeLocalFiles();
+            } catch (IOException e) {
+                reportFailure(e);
+            }
+        }
+    }
+
+    /** Completes this node's copies, for when the other nodes are gone, and deletes unused ones. */
+    void maintainFiles() {
+        if (state.deployment() == null) {
+            return;
+        }
+        try {
+            Deployment deployment = Objects.requireNonNull(writeLocalFiles().deployment());
+            Set<String> digests = new LinkedHashSet<>(listDigests(deployment));
+            LegacyVersions.readVersions(deployment, this::readPart)
+                    .forEach(version -> digests.addAll(version.jarPartDigests()));
+            deleteUnusedParts(deployment, digests);
+            storeMissingParts(digests);
+            hasAllFiles = true;
+        } catch (IOException e) {
+            reportFailure(e);
+        }
+    }
+
+    /** The configured jar can be replaced before the next start, so its parts precede the state that names them. */
+    private synchronized DurableState writeLocalFiles() throws IOException {
+        DurableState current = state;
+        if (current.deployment() != null) {
+            storeMissingParts(listDigests(current.deployment()).stream()
+                    .filter(configuredPartsByDigest::containsKey)
+                    .toList());
+        }
+        files.writeState(current);
+        return current;
+    }
+
+    private synchronized void deleteUnusedParts(Deployment deployment, Set<String> usedDigests) throws IOException {
+        if (deployment.equals(state.deployment())) {
+            files.deleteUnusedParts(usedDigests);
+        }
+    }
+
+    /** Throws the last failure, so that a part that no node has delays no other. */
+    private void storeMissingParts(Collection<String> digests) throws IOException {
+        IOException failure = null;
+        for (String digest : digests) {
+            try {
+                if (!files.containsPart(digest) && !Thread.currentThread().isInterrupted()) {
+                    files.writePart(readPart(digest));
+                }
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private void reportFailure(IOException failure) {
+        if (hasAllFiles) {
+            LOGGER.warn("Cannot store all files of the application's versions, and will retry: {}", failure.toString());
+        }
+        hasAllFiles = false;
+    }
+
+    private static List<String> listDigests(Deployment deployment) {
+        return deployment.listBlobs().stream()
+                .flatMap(blob -> blob.partDigests().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,76 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.schema.Schema;
+import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.Release;
+import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.config.ConfigurationException;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the code of the deployment's releases. One thread at a time makes all calls. */
+final class ReleaseLoader {
+    /** schemas is the release's history. */
+    record LoadedRelease(LoadedApplication application, List<Schema> schemas) {}
+
+    private final ApplicationCode configured;
+    private final String configuredId;
+    private final Blob.PartReader parts;
+    private final Map<Release, LoadedRelease> loadedReleases = new HashMap<>();
+
+    ReleaseLoader(ApplicationCode configured, String configuredId, Blob.PartReader parts) {
+        this.configured = configured;
+        this.configuredId = configuredId;
+        this.parts = parts;
+    }
+
+    LoadedRelease loadRelease(Release release) throws IOException {
+        LoadedRelease loaded = loadedReleases.get(release);
+        if (loaded == null) {
+            List<Schema> schemas = release.readHistory(parts).schemas();
+            try {
+                loaded = new LoadedRelease(loadApplication(release), schemas);
+            } catch (ConfigurationException e) {
+                throw new IOException("version=" + release.version() + " cannot be loaded: " + e.getMessage(), e);
+            }
+            loadedReleases.put(release, loaded);
+        }
+        return loaded;
+    }
+
+    @Nullable
+    LoadedRelease findRelease(Release release) {
+        return loadedReleases.get(release);
+    }
+
+    void unloadOtherReleases(Deployment deployment) {
+        loadedReleases.keySet().retainAll(deployment.listReleases());
+    }
+
+    private LoadedApplication loadApplication(Release release) throws IOException {
+        if (release.version() == 0 && release.applicationId().equals(configuredId)) {
+            return configured.application;
+        }
+        if (release.jar() != null) {
+            return LoadedApplication.loadJar(release.jar().readContent(parts), release.version());
+        }
+        // The bundled application runs from the class path, without the guards that a jar gets.
+        Application bundled =
+                (configured.jar == null ? configured.application : LoadedApplication.loadFile(null)).application();
+        Catalog catalog = new Catalog(bundled, release.version(), FunctionMonitor.NONE);
+        if (!ApplicationDescriptor.describeApplication(null, catalog.getSchema())
+                .id()
+                .equals(release.applicationId())) {
+            throw new ConfigurationException("it is the bundled application of another release than this node's");
+        }
+        return new LoadedApplication(bundled, catalog);
+    }
+}
