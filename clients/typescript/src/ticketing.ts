@@ -219,7 +219,6 @@ export interface Ticketing {
       fromFanId: number | bigint;
       toFanId: number | bigint;
       amountCents: number | bigint;
-      home?: "SENDER" | "RECIPIENT";
     };
     result: {
       status: "OK";

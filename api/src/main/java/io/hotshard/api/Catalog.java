@@ -23,7 +23,6 @@ public final class Catalog {
     private final long version;
     private final FunctionMonitor monitor;
     private final LegacyResults legacyResults;
-    private final VersionComparator comparator;
 
     /** Everything for which application code runs. */
     private record Declarations(
@@ -51,17 +50,7 @@ public final class Catalog {
 
     /** version grows with every deploy, a rollback included. */
     public Catalog(Application application, long version, FunctionMonitor monitor) {
-        this(application, version, monitor, VersionComparator.NONE);
-    }
-
-    public Catalog(Application application, long version, FunctionMonitor monitor, VersionComparator comparator) {
-        this(
-                Declarations.collectFrom(application, version, monitor),
-                version,
-                monitor,
-                List.of(),
-                LegacyResults.NONE,
-                comparator);
+        this(Declarations.collectFrom(application, version, monitor), version, monitor, List.of(), LegacyResults.NONE);
     }
 
     private Catalog(
@@ -69,9 +58,7 @@ public final class Catalog {
             long version,
             FunctionMonitor monitor,
             List<Schema> history,
-            LegacyResults legacyResults,
-            VersionComparator comparator) {
-        this.comparator = comparator;
+            LegacyResults legacyResults) {
         this.declarations = declarations;
         this.version = version;
         this.monitor = monitor;
@@ -108,7 +95,7 @@ public final class Catalog {
 
     /** Returns this version for a cluster that has run the schemas of history, with which it must be compatible. */
     public Catalog withHistory(List<Schema> history, LegacyResults newLegacyResults) {
-        return new Catalog(declarations, version, monitor, history, newLegacyResults, comparator);
+        return new Catalog(declarations, version, monitor, history, newLegacyResults);
     }
 
     public Schema getSchema() {
@@ -130,10 +117,6 @@ public final class Catalog {
 
     public FunctionMonitor getMonitor() {
         return monitor;
-    }
-
-    public VersionComparator getComparator() {
-        return comparator;
     }
 
     public List<Table<?>> getTables() {

@@ -72,7 +72,11 @@ public final class Result<V extends Record> {
 
     /** Returns the name of rejection. One that is named OK would read as success, so its status is "REJECTED:OK". */
     public static String formatStatus(Enum<?> rejection) {
-        return rejection.name().equals("OK") ? "REJECTED:OK" : rejection.name();
+        return formatStatus(rejection.name());
+    }
+
+    public static String formatStatus(String rejectionName) {
+        return rejectionName.equals("OK") ? "REJECTED:OK" : rejectionName;
     }
 
     @Override

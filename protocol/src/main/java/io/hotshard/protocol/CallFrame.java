@@ -9,7 +9,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,29 +41,19 @@ public final class CallFrame {
     public static final long PROBE_HOLD_NS = 250_000_000;
 
     /**
-     * Names no function. Its arguments are a {@link Fingerprinter fingerprint}:8 and minCatalogVersion:8. The reply
-     * is the stored result of the request, REQUEST_ID_CONFLICT if that has another fingerprint, or UNKNOWN_FUNCTION if
-     * there is none. A leader that runs a lower version of the application answers OVERLOADED.
+     * Names no function. Its arguments are {@link Fingerprinter fingerprints} of 8 bytes each. The reply is the result that a
+     * release without home records has stored for the request, REQUEST_ID_CONFLICT if that has none of the fingerprints, or
+     * UNKNOWN_FUNCTION if there is none.
      */
-    public static final int LOOKUP_FUNCTION_ID = 1;
-
-    public static final int LOOKUP_ARGUMENT_BYTES = 2 * Long.BYTES;
+    public static final int LEGACY_LOOKUP_FUNCTION_ID = 1;
 
     /** Names no function. It has neither arguments nor a request ID, and its result is a {@link ShardProgress}. */
     public static final int PROGRESS_FUNCTION_ID = 2;
 
-    /**
-     * Replaces the function ID of a call that no version above maxCatalogVersion may execute. The arguments then end with
-     * {jarId:8}* jarCount:1 flags:1 functionId:4 maxCatalogVersion:8. A later version answers with the stored result, or with
-     * UNKNOWN_FUNCTION. All configured jars have version 0, so unless jarCount is 0, one that is not listed does too.
-     */
-    private static final int VERSIONED_FUNCTION_ID = 3;
+    /** Replaces the function ID of a call that has {@link CallFlags}. Its arguments then end with flags:1 functionId:4. */
+    private static final int FLAGGED_FUNCTION_ID = 3;
 
-    private static final int VERSION_SUFFIX_BYTES = 2 + Integer.BYTES + Long.BYTES;
-    private static final int MAX_JAR_COUNT = 255;
-
-    /** The maxCatalogVersion of a call that every version may execute. */
-    public static final long ANY_VERSION = Long.MAX_VALUE;
+    private static final int SUFFIX_BYTES = 1 + Integer.BYTES;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -198,18 +187,9 @@ public final class CallFrame {
             long requestIdHigh,
             long requestIdLow,
             byte[] arguments) {
-        writer.writeLong(partitionHash);
-        writer.writeInt(callId);
-        writer.writeInt(functionId);
-        writer.writeLong(requestIdHigh);
-        writer.writeLong(requestIdLow);
-        writer.writeSizedBytes(arguments);
+        writeCall(writer, callId, functionId, partitionHash, requestIdHigh, requestIdLow, arguments, CallFlags.NONE);
     }
 
-    /**
-     * Writes a call that no version of the application above maxCatalogVersion executes. Unless jarIds is empty, neither
-     * does a configured jar that is not among its first 255 elements.
-     */
     public static void writeCall(
             ByteWriter writer,
             int callId,
@@ -218,24 +198,19 @@ public final class CallFrame {
             long requestIdHigh,
             long requestIdLow,
             byte[] arguments,
-            long maxCatalogVersion,
-            List<Long> jarIds,
             int flags) {
-        if (maxCatalogVersion == ANY_VERSION && flags == CallFlags.NONE) {
-            writeCall(writer, callId, functionId, partitionHash, requestIdHigh, requestIdLow, arguments);
-            return;
+        boolean hasFlags = flags != CallFlags.NONE;
+        writer.writeLong(partitionHash);
+        writer.writeInt(callId);
+        writer.writeInt(hasFlags ? FLAGGED_FUNCTION_ID : functionId);
+        writer.writeLong(requestIdHigh);
+        writer.writeLong(requestIdLow);
+        writer.writeVarLong((long) arguments.length + (hasFlags ? SUFFIX_BYTES : 0));
+        writer.writeBytes(arguments);
+        if (hasFlags) {
+            writer.writeByte(flags);
+            writer.writeInt(functionId);
         }
-        int jarCount = Math.min(jarIds.size(), MAX_JAR_COUNT);
-        int suffixOffset = arguments.length + jarCount * Long.BYTES;
-        byte[] content = Arrays.copyOf(arguments, suffixOffset + VERSION_SUFFIX_BYTES);
-        for (int index = 0; index < jarCount; index++) {
-            LONG.set(content, arguments.length + index * Long.BYTES, (long) jarIds.get(index));
-        }
-        content[suffixOffset] = (byte) jarCount;
-        content[suffixOffset + 1] = (byte) flags;
-        INT.set(content, suffixOffset + 2, functionId);
-        LONG.set(content, suffixOffset + 2 + Integer.BYTES, maxCatalogVersion);
-        writeCall(writer, callId, VERSIONED_FUNCTION_ID, partitionHash, requestIdHigh, requestIdLow, content);
     }
 
     /** Returns the low bits of each call's partitionHash. The caller must not change them. */
@@ -392,41 +367,17 @@ public final class CallFrame {
     }
 
     public int getFunctionId() {
-        return (int) INT.get(
-                frame, isVersioned() ? nextCallOffset - Long.BYTES - Integer.BYTES : callOffset + FUNCTION_ID_OFFSET);
+        return (int) INT.get(frame, hasFlags() ? nextCallOffset - Integer.BYTES : callOffset + FUNCTION_ID_OFFSET);
     }
 
     /** Returns the current call's {@link CallFlags}. */
     public int getCallFlags() {
-        return isVersioned() ? frame[nextCallOffset - VERSION_SUFFIX_BYTES + 1] : CallFlags.NONE;
+        return hasFlags() ? frame[nextCallOffset - SUFFIX_BYTES] : CallFlags.NONE;
     }
 
-    public long getMaxCatalogVersion() {
-        return isVersioned() ? (long) LONG.get(frame, nextCallOffset - Long.BYTES) : ANY_VERSION;
-    }
-
-    /** Returns whether the configured jar with jarId may execute the current call. */
-    public boolean permitsJar(long jarId) {
-        int jarCount = isVersioned() ? getJarCount() : 0;
-        for (int index = 1; index <= jarCount; index++) {
-            if ((long) LONG.get(frame, nextCallOffset - VERSION_SUFFIX_BYTES - index * Long.BYTES) == jarId) {
-                return true;
-            }
-        }
-        return jarCount == 0;
-    }
-
-    private int getJarCount() {
-        return Byte.toUnsignedInt(frame[nextCallOffset - VERSION_SUFFIX_BYTES]);
-    }
-
-    private int getSuffixBytes() {
-        return VERSION_SUFFIX_BYTES + getJarCount() * Long.BYTES;
-    }
-
-    private boolean isVersioned() {
-        return (int) INT.get(frame, callOffset + FUNCTION_ID_OFFSET) == VERSIONED_FUNCTION_ID
-                && nextCallOffset - getArgumentOffset() >= getSuffixBytes();
+    private boolean hasFlags() {
+        return (int) INT.get(frame, callOffset + FUNCTION_ID_OFFSET) == FLAGGED_FUNCTION_ID
+                && nextCallOffset - getArgumentOffset() >= SUFFIX_BYTES;
     }
 
     public long getRequestIdHigh() {
@@ -450,6 +401,6 @@ public final class CallFrame {
     }
 
     public int getArgumentLength() {
-        return nextCallOffset - getArgumentOffset() - (isVersioned() ? getSuffixBytes() : 0);
+        return nextCallOffset - getArgumentOffset() - (hasFlags() ? SUFFIX_BYTES : 0);
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header {@link StreamStatus} position:20 { callId:4 length:var reply }*
- * reply = RESULT:1 result | ERROR:1 {@link CallError}
+ * reply = RESULT:1 result | ERROR:1 {@link CallError} | HOME_REDIRECT:1 {@link HomeRedirect}
  * </pre>
  *
  * A length of 0 repeats the previous reply, which must be an error. position is a committed {@link HistoryPosition} that
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyFrame {
     public static final int RESULT = 0;
     public static final int ERROR = 1;
+    public static final int HOME_REDIRECT = 3;
     /** A node never drops a reply of up to this size, since the error that would replace it saves little. */
     public static final int MAX_SMALL_REPLY_BYTES = 1024;
     /** The offset of the first reply. */
@@ -33,6 +34,7 @@ public final class ReplyFrame {
     private int replyLength;
     private int callId;
     private @Nullable CallError error;
+    private @Nullable HomeRedirect homeRedirect;
 
     public ReplyFrame(byte[] frame) {
         reader = Frames.readBody(frame);
@@ -103,7 +105,9 @@ public final class ReplyFrame {
             replyOffset = reader.skipBytes(length);
             replyLength = length;
             body.wrap(reader.getArray(), replyOffset, length);
-            error = body.readByte() == RESULT ? null : CallError.decode(body);
+            int kind = body.readByte();
+            homeRedirect = kind == HOME_REDIRECT ? HomeRedirect.decode(body) : null;
+            error = kind == RESULT || kind == HOME_REDIRECT ? null : CallError.decode(body);
         } else if (error == null) {
             throw new MalformedDataException("the reply to callId=" + callId + " is empty, and follows no error");
         }
@@ -122,7 +126,11 @@ public final class ReplyFrame {
         return replyLength;
     }
 
-    /** Returns the reply's error, or null if it has a result. */
+    public @Nullable HomeRedirect getHomeRedirect() {
+        return homeRedirect;
+    }
+
+    /** Returns the reply's error, or null if it has a result or a redirect to another partition. */
     public @Nullable CallError getError() {
         return error;
     }

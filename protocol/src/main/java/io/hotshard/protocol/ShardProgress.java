@@ -7,22 +7,22 @@ import io.hotshard.api.codec.ByteWriter;
  * The result of {@link CallFrame#PROGRESS_FUNCTION_ID}.
  *
  * @param catalogVersion no lower version of the application starts a call on the shard any more
- * @param lastIdMs the greatest request ID timestamp that the shard can have admitted so far
- * @param lastExecutedIdMs the greatest timestamp of a stored result, or of an expired one
+ * @param lastIdMs the greatest request ID timestamp that the shard can have admitted so far, or that a stored result has
  */
-public record ShardProgress(long catalogVersion, long lastIdMs, long lastExecutedIdMs, long expiryFloorMs) {
+public record ShardProgress(int shardId, long catalogVersion, long lastIdMs, long expiryFloorMs) {
     public byte[] encodeReply() {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(ReplyFrame.RESULT);
+        writer.writeInt(shardId);
         writer.writeLong(catalogVersion);
         writer.writeLong(lastIdMs);
-        writer.writeLong(lastExecutedIdMs);
+
         writer.writeLong(expiryFloorMs);
         return writer.toByteArray();
     }
 
     public static ShardProgress decodeResult(byte[] result) {
         ByteReader reader = new ByteReader(result);
-        return new ShardProgress(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+        return new ShardProgress(reader.readInt(), reader.readLong(), reader.readLong(), reader.readLong());
     }
 }

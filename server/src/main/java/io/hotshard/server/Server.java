@@ -165,7 +165,7 @@ public final class Server implements AutoCloseable {
 
     private void serveHttp(@Nullable Instant certificateExpiry, boolean allowsFaultInjection) {
         new FunctionRoutes(
-                        applications::getFrontEndCatalogs,
+                        applications::getFrontEndSchemas,
                         forwardingClients::getCurrentLoopClient,
                         node::getLeaderCallsPerSecond,
                         node.getHttpCallMonitor())

@@ -20,7 +20,6 @@ import io.hotshard.ticketing.Purchase;
 import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.Tables;
 import io.hotshard.ticketing.TransferFundsRequest;
-import io.hotshard.ticketing.TransferFundsRequest.Home;
 import io.hotshard.ticketing.WalletRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -96,7 +95,7 @@ final class ContentionTest {
 
     @ParameterizedTest(name = "seed={0}")
     @ValueSource(longs = {1, 2, 3})
-    void completesOpposingTransfersWithBothHomes(long seed) {
+    void completesOpposingTransfers(long seed) {
         try (TicketingScenario scenario = new TicketingScenario(seed, 3, 3)) {
             // Two of the four wallets share a shard.
             long[] fanIds = IntStream.range(0, 4)
@@ -107,7 +106,7 @@ final class ContentionTest {
             SplittableRandom random = new SplittableRandom(seed);
             List<Supplier<CallOutcome<Empty>>> transfers = new ArrayList<>();
             scenario.runOpenLoop(2_000, _ -> {
-                for (Home home : Home.values()) {
+                for (int repetition = 0; repetition < 2; repetition++) {
                     int sender = random.nextInt(fanIds.length);
                     int recipient = (sender + random.nextInt(1, fanIds.length)) % fanIds.length;
                     long amountCents = random.nextLong(1, 100);
@@ -115,7 +114,7 @@ final class ContentionTest {
                     expectedBalances[recipient] += amountCents;
                     transfers.add(scenario.submitCall(
                             Functions.TRANSFER_FUNDS,
-                            new TransferFundsRequest(fanIds[sender], fanIds[recipient], amountCents, home)));
+                            new TransferFundsRequest(fanIds[sender], fanIds[recipient], amountCents)));
                 }
             });
             // A call that starved would wait until the load ends.

@@ -43,19 +43,15 @@ final class DirectCall implements ClientConnection {
 
     /** Sends a new attempt of this call's request to host. */
     DirectCall sendTo(ReplicaHost host) {
-        return sendTo(host, CallFrame.ANY_VERSION);
+        return sendTo(host, CallFlags.NONE);
     }
 
     /** Sends a cancellation of this call's request to host. */
     DirectCall sendCancellationTo(ReplicaHost host) {
-        return sendTo(host, CallFrame.ANY_VERSION, CallFlags.CANCEL);
+        return sendTo(host, CallFlags.CANCEL);
     }
 
-    DirectCall sendTo(ReplicaHost host, long maxCatalogVersion) {
-        return sendTo(host, maxCatalogVersion, CallFlags.NONE);
-    }
-
-    private DirectCall sendTo(ReplicaHost host, long maxCatalogVersion, int flags) {
+    private DirectCall sendTo(ReplicaHost host, int flags) {
         DirectCall attempt = new DirectCall(cluster, function, command, requestId);
         ByteWriter arguments = new ByteWriter();
         function.getArgumentCodec().encode(command, arguments);
@@ -69,8 +65,6 @@ final class DirectCall implements ClientConnection {
                 requestId.highBits(),
                 requestId.lowBits(),
                 arguments.toByteArray(),
-                maxCatalogVersion,
-                List.of(),
                 flags);
         PositionRuns positions = new PositionRuns();
         positions.addCall(seenPosition);

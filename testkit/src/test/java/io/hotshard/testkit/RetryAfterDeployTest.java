@@ -77,12 +77,6 @@ final class RetryAfterDeployTest {
                                 .homeIn(KIND, Credit::accountId)
                                 .writes(RetryAfterDeployTest::failExecution),
                         ErrorCode.INVALID_ARGUMENT),
-                Arguments.of(
-                        "other home partition",
-                        defineFunction("credit")
-                                .homeIn(KIND, NotedCredit::amountCents)
-                                .writes(body),
-                        ErrorCode.UNKNOWN_FUNCTION),
                 Arguments.of("renamed", defineFunction("deposit").writes(body), ErrorCode.UNKNOWN_FUNCTION),
                 Arguments.of(
                         "internal", defineFunction("credit").makeInternal().writes(body), ErrorCode.UNKNOWN_FUNCTION));

@@ -214,15 +214,10 @@ final class TicketingWorkload implements Workload {
             submitWrite(requests, Functions.DEPOSIT_FUNDS, deposit, _ -> netDepositCentsByFan[fanId] += amountCents);
             return;
         }
-        TransferFundsRequest.Home home = TransferFundsRequest.Home.values()[random.nextInt(2)];
-        submitWrite(
-                requests,
-                Functions.TRANSFER_FUNDS,
-                new TransferFundsRequest(fanId, recipient, amountCents, home),
-                _ -> {
-                    netDepositCentsByFan[fanId] -= amountCents;
-                    netDepositCentsByFan[recipient] += amountCents;
-                });
+        submitWrite(requests, Functions.TRANSFER_FUNDS, new TransferFundsRequest(fanId, recipient, amountCents), _ -> {
+            netDepositCentsByFan[fanId] -= amountCents;
+            netDepositCentsByFan[recipient] += amountCents;
+        });
     }
 
     private void submitOrderChange(Requests requests, ExpectedOrder order, int recipient) {

@@ -52,14 +52,16 @@ final class WaitingArgumentsTest {
                 return Result.ok();
             });
 
-    private int selectedUploadCount;
+    /** Static, because a selector that captures a value has a computed home. */
+    private static int selectedUploadCount;
+
     private int executedUploadCount;
     private int maxDecodedUploadCount;
     /** Its selector runs whenever it has been decoded. */
     private final TransactionFunction<Upload, Empty> upload = TransactionFunction.define(
                     "upload", Upload.class, Empty.class)
             .homeIn(KIND, arguments -> {
-                selectedUploadCount++;
+                countSelectedUpload();
                 return arguments.homeId();
             })
             .alsoAccesses(KIND, Upload::homeId)
@@ -215,5 +217,9 @@ final class WaitingArgumentsTest {
 
     private SimulatedShard getShard(long partitionId) {
         return cluster.getShards().get(cluster.getDirectory().findShardId(KIND.hashPartition(partitionId)));
+    }
+
+    private static void countSelectedUpload() {
+        selectedUploadCount++;
     }
 }

@@ -35,6 +35,7 @@ import io.hotshard.api.Call;
 import io.hotshard.api.RevisedApplication;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.ticketing.legacy.RecipientHomeRevision;
 import java.util.List;
 
 /** A ticket seller: events with numbered seats, and fans who pay for them from wallets. */

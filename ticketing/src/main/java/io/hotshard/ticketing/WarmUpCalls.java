@@ -227,10 +227,9 @@ final class WarmUpCalls {
     }
 
     private void addWalletCallsAndReads() {
-        for (TransferFundsRequest.Home home : TransferFundsRequest.Home.values()) {
-            calls.add(new Call<>(TRANSFER_FUNDS, new TransferFundsRequest(pickFanId(), pickFanId(), 100, home)));
+        for (int i = 0; i < 3; i++) {
+            calls.add(new Call<>(TRANSFER_FUNDS, new TransferFundsRequest(pickFanId(), pickFanId(), 100)));
         }
-        calls.add(new Call<>(TRANSFER_FUNDS, new TransferFundsRequest(pickFanId(), pickFanId(), 100)));
         for (int i = 0; i < 4; i++) {
             calls.add(new Call<>(DEPOSIT_FUNDS, new DepositRequest(pickFanId(), 100)));
             calls.add(new Call<>(GET_WALLET, new WalletRequest(pickFanId())));

@@ -95,11 +95,11 @@ class OrdersTest extends TicketingFixture {
     }
 
     @Test
-    void transfersFundsFromEitherHome() {
+    void transfersFundsToNewAndExistingWallets() {
         depositFunds(FAN_ID, 30);
         assertRejected(Rejection.WALLET_NOT_FOUND, database.call(GET_WALLET, new WalletRequest(OTHER_FAN_ID)));
-        for (TransferFundsRequest.Home home : TransferFundsRequest.Home.values()) {
-            assertTrue(database.call(TRANSFER_FUNDS, new TransferFundsRequest(FAN_ID, OTHER_FAN_ID, 10, home))
+        for (int count = 0; count < 2; count++) {
+            assertTrue(database.call(TRANSFER_FUNDS, new TransferFundsRequest(FAN_ID, OTHER_FAN_ID, 10))
                     .isOk());
             assertEquals(2, database.getLastCost().executionCount);
         }

@@ -37,7 +37,7 @@ public final class ResultCodec<V extends Record> implements Codec<Result<V>> {
     }
 
     /** Reads the start of a result. Returns null if a value follows. */
-    public static @Nullable Enum<?> readRejection(ByteReader reader, List<Enum<?>> rejections) {
+    public static @Nullable String readRejection(ByteReader reader, List<String> rejections) {
         int status = readStatus(reader, rejections.size());
         return status == 0 ? null : rejections.get(status - 1);
     }

@@ -113,8 +113,8 @@ final class ProgressRun {
     private void transferBothWays(int workerIndex) {
         long fanId = firstFanId + FAN_COUNT + workerIndex % TRANSFER_FAN_COUNT;
         long otherFanId = firstFanId + FAN_COUNT + (workerIndex + 1) % TRANSFER_FAN_COUNT;
-        requireOk(TRANSFER_FUNDS, new TransferFundsRequest(fanId, otherFanId, 1, TransferFundsRequest.Home.SENDER));
-        requireOk(TRANSFER_FUNDS, new TransferFundsRequest(otherFanId, fanId, 1, TransferFundsRequest.Home.SENDER));
+        requireOk(TRANSFER_FUNDS, new TransferFundsRequest(fanId, otherFanId, 1));
+        requireOk(TRANSFER_FUNDS, new TransferFundsRequest(otherFanId, fanId, 1));
     }
 
     private void checkBalance(long fanId) {

@@ -146,9 +146,7 @@ final class TicketingGroup {
     }
 
     private TransferFundsRequest generateFundsTransfer() {
-        TransferFundsRequest.Home home =
-                random.nextBoolean() ? TransferFundsRequest.Home.SENDER : TransferFundsRequest.Home.RECIPIENT;
-        return new TransferFundsRequest(selectFanId(), selectFanId(), random.nextLong(1, 200), home);
+        return new TransferFundsRequest(selectFanId(), selectFanId(), random.nextLong(1, 200));
     }
 
     private HoldRequest selectHold() {

@@ -70,7 +70,6 @@ final class CallSampler {
             case DEPOSIT_FUNDS, TRANSFER_FUNDS -> {
                 call.eventIndex = CallRecord.NONE;
                 call.amountCents = type.amountCents();
-                call.homeAtRecipient = type.homeAtRecipient();
             }
             case GET_WALLET, LIST_ORDERS -> call.eventIndex = CallRecord.NONE;
             case GET_AVAILABILITY, GET_SEAT_MAP -> call.fanIndex = CallRecord.NONE;

@@ -7,7 +7,7 @@ import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.net.Transports;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.NodeIdentity;
-import io.hotshard.server.http.FrontEndCatalogs;
+import io.hotshard.server.http.FrontEndSchemas;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpAdmission;
 import io.hotshard.server.http.HttpCallMonitor;
@@ -32,7 +32,7 @@ final class StubHttpServer implements AutoCloseable {
         ThreadLocal<HotshardClient> clients =
                 ThreadLocal.withInitial(() -> HotshardClient.create(stub, ClientOptions.DEFAULT, loops));
         HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), stub.token(), stub.token());
-        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), clients::get, () -> 0, new HttpCallMonitor())
+        new FunctionRoutes(() -> new FrontEndSchemas(catalog), clients::get, () -> 0, new HttpCallMonitor())
                 .addTo(router);
         HttpAdmission admission = new HttpAdmission(
                 new ConnectionLimit(Integer.MAX_VALUE), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));

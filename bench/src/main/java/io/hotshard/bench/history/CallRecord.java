@@ -27,7 +27,6 @@ public class CallRecord {
     public int eventIndex = NONE;
     public int fanIndex = NONE;
     public int recipientIndex = NONE;
-    public boolean homeAtRecipient;
     /** Whether firstSeat is an argument. Otherwise an OK result sets it. */
     public boolean namedSeats;
     /** A call's seats are always adjacent: quantity seats from firstSeat. */
@@ -77,7 +76,6 @@ public class CallRecord {
         eventIndex = original.eventIndex;
         fanIndex = original.fanIndex;
         recipientIndex = original.recipientIndex;
-        homeAtRecipient = original.homeAtRecipient;
         namedSeats = original.namedSeats;
         subjectId = original.subjectId;
         firstSeat = namedSeats ? original.firstSeat : 0;
@@ -103,7 +101,6 @@ public class CallRecord {
         memory.set(JAVA_BYTE, offset + 76, (byte) operation.ordinal());
         memory.set(JAVA_BYTE, offset + 77, (byte) status.ordinal());
         memory.set(JAVA_BOOLEAN, offset + 78, namedSeats);
-        memory.set(JAVA_BOOLEAN, offset + 79, homeAtRecipient);
     }
 
     static CallRecord readFrom(MemorySegment memory, long offset) {
@@ -123,7 +120,6 @@ public class CallRecord {
         call.expiresAtMs = memory.get(JAVA_INT, offset + 72);
         call.status = STATUSES[memory.get(JAVA_BYTE, offset + 77)];
         call.namedSeats = memory.get(JAVA_BOOLEAN, offset + 78);
-        call.homeAtRecipient = memory.get(JAVA_BOOLEAN, offset + 79);
         return call;
     }
 

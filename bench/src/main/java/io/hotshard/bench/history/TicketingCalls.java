@@ -66,12 +66,7 @@ public final class TicketingCalls {
                 submission.submitCall(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, call.amountCents));
             case TRANSFER_FUNDS ->
                 submission.submitCall(
-                        Functions.TRANSFER_FUNDS,
-                        new TransferFundsRequest(
-                                fanId,
-                                recipientId,
-                                call.amountCents,
-                                call.homeAtRecipient ? TransferFundsRequest.Home.RECIPIENT : null));
+                        Functions.TRANSFER_FUNDS, new TransferFundsRequest(fanId, recipientId, call.amountCents));
             case GET_WALLET -> submission.submitCall(Functions.GET_WALLET, new WalletRequest(fanId));
             case GET_AVAILABILITY -> submission.submitCall(Functions.GET_AVAILABILITY, new EventRequest(eventId));
             case GET_SEAT_MAP ->

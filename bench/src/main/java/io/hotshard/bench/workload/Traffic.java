@@ -76,7 +76,6 @@ public record Traffic(double rate, int connections, int maxRequestIdAgeMs, Event
             int fanCount,
             double fanSkew,
             int recipientCount,
-            boolean homeAtRecipient,
             int amountCents,
             double duplicateFraction,
             List<FollowUp> followUps) {

@@ -10,10 +10,22 @@ import org.jspecify.annotations.Nullable;
 public final class CallException extends HotshardException {
     private final transient @Nullable RequestId requestId;
     private final int retryDelayMs;
+    private final boolean isFinal;
 
     public CallException(
             ErrorCode errorCode, Outcome outcome, String message, @Nullable RequestId requestId, int retryDelayMs) {
+        this(errorCode, outcome, message, requestId, retryDelayMs, false);
+    }
+
+    public CallException(
+            ErrorCode errorCode,
+            Outcome outcome,
+            String message,
+            @Nullable RequestId requestId,
+            int retryDelayMs,
+            boolean isFinal) {
         super(errorCode, outcome, message);
+        this.isFinal = isFinal;
         this.requestId = requestId;
         this.retryDelayMs = retryDelayMs;
     }
@@ -26,5 +38,10 @@ public final class CallException extends HotshardException {
     /** Returns the least delay that the shard asked for before a retry, or 0. */
     public int getRetryDelayMs() {
         return retryDelayMs;
+    }
+
+    /** Returns whether the error is the request's result, so that its outcome covers all calls with the request ID. */
+    public boolean isFinal() {
+        return isFinal;
     }
 }

@@ -13,6 +13,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.ArrayList;
@@ -51,11 +52,15 @@ public final class ClientCore {
             Frames.NO_NODE,
             0);
 
+    private static final CallError HOME_UNSETTLED = new CallError(
+            ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the call did not reach its home partition in time");
+
     private final ClientOptions options;
     private final Clock clock;
     private final RandomGenerator random;
     private final ConnectionPool pool;
     private final RoutingTable routes;
+    private final HomeRouter homes = new HomeRouter();
     private final List<PendingCall<?>> callsAwaitingDirectory = new ArrayList<>();
     private final Queue<PendingCall<?>> callsInBackoff =
             new PriorityQueue<>(Comparator.comparingLong(call -> call.retryTimeNs));
@@ -106,6 +111,7 @@ public final class ClientCore {
         }
         if (call instanceof FunctionCall<?> functionCall) {
             functionCall.ensureRequestId(clock, random);
+            homes.routeNewCall(functionCall);
         }
         long nowNs = clock.getMonotonicNs();
         call.bindPositions(positions);
@@ -259,6 +265,12 @@ public final class ClientCore {
             return;
         }
         routes.getRoute(call).recordReply(call, node, nowNs);
+        HomeRedirect homeRedirect = reply.getHomeRedirect();
+        if (homeRedirect != null && call instanceof FunctionCall<?> functionCall) {
+            homes.followRedirect(functionCall, homeRedirect);
+            scheduleRetry(call, HOME_UNSETTLED, ++call.refusalCount - MAX_IMMEDIATE_REDIRECTS, nowNs);
+            return;
+        }
         // A retryable refusal can precede the leader's check, so its position may not include that of the call.
         if (error == null || (!error.code().isRetryable() && error.code() != ErrorCode.COMMIT_MISSING)) {
             call.recordPosition(shardId, reply.getPosition());
@@ -276,6 +288,7 @@ public final class ClientCore {
         if (call != null
                 && !call.isComplete
                 && reply.getError() == null
+                && reply.getHomeRedirect() == null
                 && routes.getRoute(call).withdrawCall(call)) {
             call.recordPosition(shardId, reply.getPosition());
             completeCall(call, reply, nowNs);

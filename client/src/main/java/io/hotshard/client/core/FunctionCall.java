@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A call of a transaction function, whose result is decoded as a T. The constructor can run on any thread. */
 public final class FunctionCall<T> extends PendingCall<T> {
-    private final EncodedCall call;
+    /** {@link HomeRouter} replaces it while the call is in no queue. */
+    EncodedCall call;
+
     private final Decoder<T> resultDecoder;
     private @Nullable RequestId requestId;
 

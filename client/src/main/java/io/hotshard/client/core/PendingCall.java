@@ -94,13 +94,9 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     }
 
     final void reportError(CallError error) {
-        // A shard stores these like results, so they also tell what became of every earlier attempt.
-        boolean stored = error.code() == ErrorCode.FUNCTION_FAILED
-                || error.code() == ErrorCode.INVALID_ARGUMENT
-                || error.code() == ErrorCode.TOO_LARGE;
-        Outcome finalOutcome = stored ? error.outcome() : outcome;
-        deliverError(
-                new CallException(error.code(), finalOutcome, error.message(), getRequestId(), error.retryDelayMs()));
+        Outcome finalOutcome = error.isFinal() ? error.outcome() : outcome;
+        deliverError(new CallException(
+                error.code(), finalOutcome, error.message(), getRequestId(), error.retryDelayMs(), error.isFinal()));
     }
 
     final void reportResult(ByteReader reader) {

@@ -76,21 +76,25 @@ class RetryTest {
 
     @ParameterizedTest
     @CsvSource({
-        "OVERLOADED,UNKNOWN",
-        "UNAVAILABLE,UNKNOWN",
-        "TIMEOUT,UNKNOWN",
-        "REQUEST_ID_CONFLICT,UNKNOWN",
-        "UNKNOWN_FUNCTION,UNKNOWN",
-        "INVALID_REQUEST_ID,UNKNOWN",
-        "PERMISSION_DENIED,UNKNOWN",
-        "FUNCTION_FAILED,NOT_APPLIED",
-        "INVALID_ARGUMENT,NOT_APPLIED",
-        "TOO_LARGE,NOT_APPLIED"
+        "OVERLOADED,false,UNKNOWN",
+        "UNAVAILABLE,false,UNKNOWN",
+        "TIMEOUT,false,UNKNOWN",
+        "REQUEST_ID_CONFLICT,false,UNKNOWN",
+        "UNKNOWN_FUNCTION,false,UNKNOWN",
+        "INVALID_REQUEST_ID,false,UNKNOWN",
+        "PERMISSION_DENIED,false,UNKNOWN",
+        "INVALID_ARGUMENT,false,UNKNOWN",
+        "FUNCTION_FAILED,true,NOT_APPLIED",
+        "INVALID_ARGUMENT,true,NOT_APPLIED",
+        "TOO_LARGE,true,NOT_APPLIED"
     })
-    void staysUnknownAfterUnknownAttemptUnlessErrorIsStored(ErrorCode code, Outcome expectedOutcome) {
-        cluster.leaderScript = attempt -> cluster.attempts.size() == 1
-                ? encodeError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN)
-                : encodeError(code, Outcome.NOT_APPLIED);
+    void staysUnknownAfterUnknownAttemptUnlessErrorIsStored(ErrorCode code, boolean isStored, Outcome expectedOutcome) {
+        byte[] reply = encodeError(code, Outcome.NOT_APPLIED);
+        if (isStored) {
+            CallError.markReplyFinal(reply, 0);
+        }
+        cluster.leaderScript =
+                attempt -> cluster.attempts.size() == 1 ? encodeError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN) : reply;
         Completion call = cluster.submitCall(1);
         cluster.advanceMs(FakeCluster.TIMEOUT_MS);
         assertError(code, expectedOutcome, call);

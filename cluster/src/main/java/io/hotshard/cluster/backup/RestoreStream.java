@@ -8,6 +8,7 @@ import io.hotshard.cluster.backup.BackupMessage.MemoryRefusal;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.engine.request.HomeRecordRestorer;
 import io.hotshard.protocol.RangeMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -59,8 +60,8 @@ final class RestoreStream {
 
     /** Returns once all chunks have committed. counter receives the bytes that have been handled. */
     void loadShard(LongConsumer counter) throws IOException {
-        EffectRouter router =
-                (partitionHash, _) -> backup.isOwner(source, partitionHash) ? openChunk(partitionHash) : null;
+        EffectSink chunks = new HomeRecordRestorer((partitionHash, _) -> openChunk(partitionHash));
+        EffectRouter router = (partitionHash, _) -> backup.isOwner(source, partitionHash) ? chunks : null;
         for (FileEntry file : List.of(source.scan(), source.changes())) {
             backup.readBatches(file, batch -> {
                 BatchFormat.applyBatch(batch, router);

@@ -36,6 +36,7 @@ public enum CallState {
         for (CallState wait : waits) {
             wait.permitTransitions(RESUMED, ENDED_AFTER_WAIT);
         }
+        AWAITING_DISK_LOOKUP.permitTransitions(AWAITING_REMOTE_LOOKUP);
         AWAITING_LOCK.permitTransitions(RESUMED_AFTER_LOCK);
         // An export returns to its queue if its connection has no capacity for a page.
         RESUMED.permitTransitions(

@@ -6,9 +6,9 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.api.VersionComparator;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.protocol.CallFlags;
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** A client's attempt at a request. The executor reuses the object, unless the attempt has waited. */
 @SuppressWarnings("NullAway.Init")
 public final class ClientCall extends FunctionCall {
-    /** The call as it was sent, for {@link VersionComparator#findResult}. */
-    public record Comparison(int functionId, byte[] arguments) {}
-
     /** Decoding can multiply the size by 30, so longer arguments wait encoded. */
     private static final int MAX_RETAINED_ARGUMENT_BYTES = 64;
 
@@ -38,7 +35,17 @@ public final class ClientCall extends FunctionCall {
     public long startNs;
     public long requestIdHigh;
     public long requestIdLow;
+    /** That of the arguments as they were sent. */
     public long fingerprint;
+    /** That of the arguments after their constructor, or fingerprint if there are none. */
+    public long constructedFingerprint;
+    /** Null unless some version has let clients call the function. */
+    public @Nullable FunctionSignature signature;
+
+    public HomeRole homeRole;
+    /** The home that the running version selects. It equals partitionHash if homeRole is HOME. */
+    public long selectedHomeHash;
+
     public long hintedPartitionHash;
     /** A client that still waits sends another attempt before this time, which then extends it. */
     public long abandonedNs;
@@ -49,9 +56,6 @@ public final class ClientCall extends FunctionCall {
     /** Whether recent calls like this one have borrowed predictable rows. */
     public boolean hasLoanPredictor;
 
-    /** Set if another version of the application can have executed the request in another partition. */
-    public @Nullable Comparison comparison;
-
     /** Equal for all attempts at one request. */
     public long requestHash;
 
@@ -59,7 +63,7 @@ public final class ClientCall extends FunctionCall {
     public int waitingSlot;
 
     private int functionId;
-    private long maxCatalogVersion;
+
     /** The frame, or a copy of the arguments once the attempt has waited. */
     private byte[] argumentArray;
 
@@ -74,26 +78,32 @@ public final class ClientCall extends FunctionCall {
         this.callId = frame.getCallId();
         this.functionId = frame.getFunctionId();
         this.flags = frame.getCallFlags();
-        this.maxCatalogVersion = frame.getMaxCatalogVersion();
+        this.partitionHash = frame.getPartitionHash();
         this.argumentArray = frame.getArray();
         this.argumentOffset = frame.getArgumentOffset();
         this.arrivalNs = arrivalNs;
         this.transactionId = 0;
-        this.comparison = null;
+        this.homeRole = HomeRole.HOME;
         this.requestIdHigh = frame.getRequestIdHigh();
         this.requestIdLow = frame.getRequestIdLow();
         this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
     }
 
-    /** Makes every version refuse the result of {@link #createFrame}, which lists no jars. */
-    public void forbidExecution() {
-        maxCatalogVersion = Long.MIN_VALUE;
+    public int getFunctionId() {
+        return functionId;
     }
 
-    /** Runs the function's selectors, which are application code. */
+    public boolean hasFlag(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    /** Runs the function's selectors, which are application code. The call stays in the partition to which it was sent. */
     public void bindArguments(
             Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        long sentPartitionHash = partitionHash;
         bindFunction(catalog, function, arguments, argumentBytes);
+        selectedHomeHash = partitionHash;
+        partitionHash = sentPartitionHash;
         hintedPartitionHash = hashHintedPartition(function, arguments);
         hintedTableId = NO_TABLE;
     }
@@ -123,8 +133,6 @@ public final class ClientCall extends FunctionCall {
                 requestIdHigh,
                 requestIdLow,
                 copyArguments(),
-                maxCatalogVersion,
-                List.of(),
                 flags);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
@@ -138,10 +146,9 @@ public final class ClientCall extends FunctionCall {
             flags |= CallFlags.CANCEL;
         }
         abandonedNs = Math.max(abandonedNs, retry.abandonedNs);
-        maxCatalogVersion = Math.max(maxCatalogVersion, retry.maxCatalogVersion);
     }
 
-    private byte[] copyArguments() {
+    public byte[] copyArguments() {
         return Arrays.copyOfRange(argumentArray, argumentOffset, argumentOffset + argumentBytes);
     }
 
@@ -174,15 +181,17 @@ public final class ClientCall extends FunctionCall {
         return !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.UNKNOWN_FUNCTION);
     }
 
-    public boolean isLookup() {
-        return arguments instanceof InvalidCall invalid && invalid.isLookup();
+    /** Such a call only reads an immutable result, so it is no attempt of its request. */
+    public boolean isLegacyLookup() {
+        return functionId == CallFrame.LEGACY_LOOKUP_FUNCTION_ID;
     }
 
-    /** Returns whether the call stores a cancellation if its request has no result. */
+    /** Returns whether the call stores a cancellation if its request has no result. An unknown function has no known home. */
     public boolean isCancellation() {
         return (flags & CallFlags.CANCEL) != 0
-                && !function.isReadOnly()
-                && !(arguments instanceof InvalidCall invalid && !invalid.canCancel());
+                && signature != null
+                && !signature.readOnly()
+                && !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.PERMISSION_DENIED);
     }
 
     public boolean isValid() {
@@ -193,7 +202,9 @@ public final class ClientCall extends FunctionCall {
         return !function.isReadOnly()
                 && requestIdLow == other.requestIdLow
                 && requestIdHigh == other.requestIdHigh
-                && partitionHash == other.partitionHash;
+                && partitionHash == other.partitionHash
+                && !isLegacyLookup()
+                && !other.isLegacyLookup();
     }
 
     private static <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {

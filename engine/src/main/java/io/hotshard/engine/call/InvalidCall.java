@@ -12,9 +12,9 @@ import io.hotshard.protocol.CallError;
  * Replaces the arguments of a call that this version of the application cannot execute. Another version may have
  * executed the request, so the call is routed and looked up like any write, and is refused only if it has no result.
  *
- * @param outcome UNKNOWN if the result can be in a partition that this version has failed to compute
+ * @param outcome UNKNOWN if the constructor has failed for a reason that a later attempt need not have
  */
-public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, String message, boolean isLookup) {
+public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, String message) {
     private static final PartitionKind KIND = PartitionKind.define("unknown");
 
     public static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
@@ -35,9 +35,8 @@ public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, S
         return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE || code == ErrorCode.FUNCTION_FAILED;
     }
 
-    /** Returns whether the caller may cancel the request, and partitionHash is the only home in which it can execute. */
-    public boolean canCancel() {
-        return isFinal();
+    public boolean isTransient() {
+        return outcome == Outcome.UNKNOWN || code == ErrorCode.OVERLOADED;
     }
 
     public CallError createError() {

@@ -8,7 +8,6 @@ import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
-import io.hotshard.engine.request.VersionLookups;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
@@ -28,7 +27,7 @@ final class CallAdmission {
     private final CallDecoder decoder;
     private final ParkedCalls parkedCalls;
     private final ClientCallRunner runner;
-    private final VersionLookups versionLookups;
+
     private Catalog catalog;
 
     CallAdmission(
@@ -47,7 +46,6 @@ final class CallAdmission {
         this.decoder = decoder;
         this.parkedCalls = parkedCalls;
         this.runner = runner;
-        this.versionLookups = new VersionLookups(requests, parkedCalls::removeCall);
         this.catalog = catalog;
     }
 
@@ -66,25 +64,17 @@ final class CallAdmission {
     }
 
     boolean hasCompletedLookups() {
-        return requests.hasCompletedLookups() || versionLookups.hasCompletions();
+        return requests.hasCompletedLookups();
     }
 
     /** Continues the call of one completed lookup. */
     void finishLookup() {
-        boolean isDiskLookup = requests.hasCompletedLookups();
-        ClientCall call = isDiskLookup ? requests.finishDiskLookup() : versionLookups.finishLookup();
+        ClientCall call = requests.finishLookup();
         if (call == null || readmitIfStale(call)) {
             return;
         }
         call.transitionTo(CallState.RESUMED);
-        if (!requests.checkTimestamp(call)) {
-            return;
-        }
-        if (isDiskLookup) {
-            continueWithoutLocalResult(call);
-        } else {
-            executeCall(call);
-        }
+        continueCall(call);
     }
 
     /** Repeats the admission of a woken call if a deploy or a move has occurred during its wait. Returns whether it did. */
@@ -136,15 +126,12 @@ final class CallAdmission {
 
     private void admitCall(ClientCall call) {
         call.ownershipEpoch = ownership.getEpoch();
-        if (call.isLookup()) {
-            versionLookups.cancelAttempt(call);
-        }
         if (!homes.isServed(call.partitionHash)) {
             requests.failCall(call, createRedirect(call.partitionHash));
         } else if (call.isCancellation()) {
             admitCancellation(call);
         } else if (call.function.isReadOnly() || requests.admitCall(call)) {
-            continueWithoutLocalResult(call);
+            executeCall(call);
         }
     }
 
@@ -158,19 +145,11 @@ final class CallAdmission {
             requests.withdrawCall(parkedAttempt);
         }
         if (requests.admitCall(cancellation)) {
-            continueWithoutLocalResult(cancellation);
+            executeCall(cancellation);
         }
         if (parkedAttempt != null) {
             restartCallers(parkedAttempt);
             parkedAttempt.abandonedNs = Long.MIN_VALUE;
-        }
-    }
-
-    private void continueWithoutLocalResult(ClientCall call) {
-        if (call.comparison != null) {
-            versionLookups.startLookup(call, call.comparison);
-        } else {
-            executeCall(call);
         }
     }
 

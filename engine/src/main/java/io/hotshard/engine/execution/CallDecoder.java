@@ -2,130 +2,106 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
-import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.api.VersionComparator;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.api.schema.RefusedRecords;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.call.ClientCall.Comparison;
+import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.TransientFailures;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.HomeRedirect.Target;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
-/** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
+/** Turns a call's bytes into a {@link ClientCall}, and answers the calls that are misdirected or invalid in any version. */
 final class CallDecoder {
     private final FunctionRunner runner;
-    private final BiConsumer<Caller, CallError> onInvalidCall;
-    private final Consumer<FunctionMonitor> endExecution;
+    private final BiConsumer<Caller, byte[]> replySender;
     /** Whether invalid calls are decoded again, so that they must not use up a function's retries here. */
     private final boolean isSpeculative;
 
     private final ByteReader argumentReader = new ByteReader();
+    private final ByteWriter constructedArguments = new ByteWriter();
     private final Fingerprinter fingerprinter = new Fingerprinter();
 
-    CallDecoder(FunctionRunner runner, BiConsumer<Caller, CallError> onInvalidCall, boolean isSpeculative) {
+    CallDecoder(FunctionRunner runner, BiConsumer<Caller, byte[]> replySender, boolean isSpeculative) {
         this.isSpeculative = isSpeculative;
         this.runner = runner;
-        this.onInvalidCall = onInvalidCall;
-        this.endExecution = runner::endExecution;
+        this.replySender = replySender;
     }
 
-    /** Decodes frame's current call into call. Returns false if it is invalid, and has been answered. */
+    /** Decodes frame's current call into call. Returns false if it has been answered. */
     boolean decodeCall(ClientCall call, Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
         call.readHeader(connection, frame, arrivalNs);
-        if (!bindCall(call, catalog, connection, frame)) {
-            return false;
-        }
-        if (!call.function.isReadOnly() && call.comparison == null && mayHaveOtherHome(call, catalog, frame)) {
-            requireComparison(call, frame);
-        }
-        return true;
-    }
-
-    private boolean mayHaveOtherHome(ClientCall call, Catalog catalog, CallFrame frame) {
-        VersionComparator comparator = catalog.getComparator();
-        long idTimestampMs = RequestId.getTimestampMs(call.requestIdHigh);
-        return idTimestampMs <= comparator.getLastIdMs()
-                && !call.isLookup()
-                && !comparator.isOnlyHome(
-                        frame.getFunctionId(),
-                        frame.getPartitionHash(),
-                        idTimestampMs,
-                        argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength()),
-                        endExecution);
-    }
-
-    private static void requireComparison(ClientCall call, CallFrame frame) {
-        int offset = frame.getArgumentOffset();
-        call.comparison = new Comparison(
-                frame.getFunctionId(),
-                Arrays.copyOfRange(frame.getArray(), offset, offset + frame.getArgumentLength()));
-    }
-
-    private boolean bindCall(ClientCall call, Catalog catalog, ClientConnection connection, CallFrame frame) {
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
                     call, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
         }
-        if (frame.getMaxCatalogVersion() < catalog.getVersion()) {
-            String message = "the call was encoded without knowledge of version=" + catalog.getVersion();
-            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
+        FunctionSignature signature = catalog.findSignature(call.getFunctionId());
+        call.signature = signature == null || signature.versions().isEmpty() ? null : signature;
+        if (call.signature != null && !tryAssignHomeRole(call, call.signature, frame)) {
+            return false;
         }
-        if (catalog.getVersion() <= 0
-                && !frame.permitsJar(catalog.getComparator().getJarId())) {
-            call.forbidExecution();
-            String message = "the call was encoded without knowledge of the leader's application.jar";
-            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
-        }
-        TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
-        if (function == null || function.isInternal()) {
-            String message = "no function has functionId=" + frame.getFunctionId();
-            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
-        }
-        if (function.isBulk() && !connection.isAdministrator()) {
+        TransactionFunction<?, ?> function = signature == null ? null : signature.function();
+        if (function != null && function.isBulk() && !connection.isAdministrator()) {
             String message = function + " requires the admin token";
             return deferRefusal(catalog, call, frame, ErrorCode.PERMISSION_DENIED, message);
+        }
+        if (function == null || function.isInternal() || call.hasFlag(CallFlags.LOOKUP)) {
+            String message = "no function has functionId=" + call.getFunctionId();
+            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
         }
         if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
+        return bindArguments(call, catalog, function, frame);
+    }
+
+    /** Returns false if call needs a home record and is not at its record partition, and has been redirected there. */
+    private boolean tryAssignHomeRole(ClientCall call, FunctionSignature signature, CallFrame frame) {
+        if (!signature.hasComputedHome() || signature.readOnly() || !hasRequestId(frame)) {
+            return true;
+        }
+        if (call.hasFlag(CallFlags.FOLLOWS_HOME_RECORD)) {
+            call.homeRole = HomeRole.RECORDED_HOME;
+            return true;
+        }
+        call.homeRole = HomeRole.RECORD_PARTITION;
+        long recordPartitionHash =
+                HomeRedirect.hashRecordPartition(signature.id(), call.requestIdHigh, call.requestIdLow);
+        return checkPartition(call, Target.RECORD_PARTITION, recordPartitionHash);
+    }
+
+    private boolean bindArguments(
+            ClientCall call, Catalog catalog, TransactionFunction<?, ?> function, CallFrame frame) {
         try {
             catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         } catch (FunctionRefusedException refusal) {
             return refuseArguments(catalog, call, frame, function, FunctionRunner.describeRefusal(refusal), true);
         }
         try {
-            argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
-            Record arguments = function.getArgumentCodec().decode(argumentReader);
-            call.bindArguments(catalog, function, arguments, frame.getArgumentLength());
-            call.fingerprint = computeFingerprint(frame);
-            if (call.partitionHash != frame.getPartitionHash()) {
-                if (!function.isReadOnly()) {
-                    // The request may have executed in the deployed home partition.
-                    requireComparison(call, frame);
-                }
-                // Not final, because the sender can be a front end that a deploy has yet to switch.
-                String message = "the client's declaration of " + function
-                        + " selects another home partition than the deployed one";
-                return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
-            }
-            return true;
+            call.bindArguments(catalog, function, decodeArguments(call, function, frame), frame.getArgumentLength());
+            computeFingerprints(call, frame);
+            return call.homeRole != HomeRole.HOME || checkPartition(call, Target.HOME, call.selectedHomeHash);
         } catch (Throwable thrown) {
             if (catalog.getMonitor().isHeapExhaustedByOthers(thrown)) {
-                onInvalidCall.accept(call.getCaller(), FunctionRunner.HEAP_EXHAUSTED);
+                replySender.accept(call.getCaller(), FunctionRunner.HEAP_EXHAUSTED.encodeReply());
                 return false;
             }
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
@@ -139,26 +115,33 @@ final class CallDecoder {
         }
     }
 
+    private Record decodeArguments(ClientCall call, TransactionFunction<?, ?> function, CallFrame frame) {
+        try {
+            return function.getArgumentCodec().decode(wrapArguments(frame));
+        } catch (RuntimeException e) {
+            throw call.hasFlag(CallFlags.TRANSCODED) && RefusedRecords.isRefusal(e)
+                    ? RefusedRecords.describeRefusal(function.getArgumentType(), wrapArguments(frame), e)
+                    : e;
+        }
+    }
+
     /** Repeats the decoding and the selectors for a call that has waited. Returns false if they now have another outcome. */
     boolean tryRestoreArguments(ClientCall call) {
-        long partitionHash = call.partitionHash;
+        long selectedHomeHash = call.selectedHomeHash;
         try {
             call.catalog.getMonitor().beginExecution(call.function, Phase.ARGUMENTS);
             Record arguments = call.function.getArgumentCodec().decode(call.wrapArguments(argumentReader));
             call.bindArguments(call.catalog, call.function, arguments, call.argumentBytes);
-            return call.partitionHash == partitionHash;
+            return call.selectedHomeHash == selectedHomeHash;
         } catch (Throwable _) {
             return false;
         } finally {
-            call.partitionHash = partitionHash;
+
             runner.endExecution(call.catalog.getMonitor());
         }
     }
 
-    /**
-     * After a transient failure, catalog's home partition is unknown. A client of another version can have sent the call
-     * elsewhere, where a stored refusal would hide the request's result.
-     */
+    /** A transient failure is not stored, so a delayed attempt can still execute. */
     private boolean refuseArguments(
             Catalog catalog,
             ClientCall call,
@@ -182,22 +165,65 @@ final class CallDecoder {
         if (!hasRequestId(frame)) {
             return refuseCall(call, code, message);
         }
-        boolean isLookup = frame.getFunctionId() == CallFrame.LOOKUP_FUNCTION_ID
-                && frame.getArgumentLength() == CallFrame.LOOKUP_ARGUMENT_BYTES;
-        argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
-        call.fingerprint = isLookup ? argumentReader.readLong() : computeFingerprint(frame);
-        if (isLookup && argumentReader.readLong() > catalog.getVersion()) {
-            // This version could execute the request after the lookup has found no result.
-            return refuseCall(call, ErrorCode.OVERLOADED, "the shard still runs version=" + catalog.getVersion());
+        if (call.signature != null && !checkDeclaredHome(call, call.signature, frame)) {
+            return false;
         }
-        InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, outcome, message, isLookup);
+        InvalidCall arguments = new InvalidCall(call.partitionHash, code, outcome, message);
         call.bindArguments(catalog, InvalidCall.FUNCTION, arguments, frame.getArgumentLength());
+        computeFingerprints(call, frame);
         return true;
     }
 
-    private long computeFingerprint(CallFrame frame) {
-        return fingerprinter.computeFingerprint(
-                frame.getFunctionId(), frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
+    /** Does {@link #checkPartition} without application code. No version executes arguments that end before the home. */
+    private boolean checkDeclaredHome(ClientCall call, FunctionSignature signature, CallFrame frame) {
+        try {
+            return signature.hasComputedHome()
+                    || checkPartition(call, Target.HOME, signature.hashDeclaredHome(wrapArguments(frame)));
+        } catch (MalformedDataException _) {
+            return true;
+        }
+    }
+
+    /** Returns whether call is at partitionHash, and otherwise redirects it there. */
+    private boolean checkPartition(ClientCall call, Target target, long partitionHash) {
+        if (call.partitionHash != partitionHash) {
+            replySender.accept(call.getCaller(), new HomeRedirect(target, partitionHash).encodeReply());
+        }
+        return call.partitionHash == partitionHash;
+    }
+
+    private void computeFingerprints(ClientCall call, CallFrame frame) {
+        byte[] sent = frame.getArray();
+        int offset = frame.getArgumentOffset();
+        call.fingerprint = fingerprinter.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
+        call.constructedFingerprint = call.fingerprint;
+        if (call.signature == null
+                || !call.signature.mayChangeArguments()
+                || !call.isValid()
+                || !tryEncodeArguments(call.function, call.requireArguments())) {
+            return;
+        }
+        byte[] constructed = constructedArguments.getArray();
+        int length = constructedArguments.getLength();
+        if (!Arrays.equals(constructed, 0, length, sent, offset, offset + call.argumentBytes)) {
+            call.constructedFingerprint =
+                    fingerprinter.computeFingerprint(call.getFunctionId(), constructed, 0, length);
+        }
+    }
+
+    private <A extends Record> boolean tryEncodeArguments(TransactionFunction<A, ?> function, Record arguments) {
+        constructedArguments.clearAndTrim(Limits.MAX_ARGUMENT_BYTES);
+        try {
+            function.getArgumentCodec().encode(function.getArgumentType().cast(arguments), constructedArguments);
+            return true;
+        } catch (RuntimeException _) {
+            // No client can send values that have no encoding.
+            return false;
+        }
+    }
+
+    private ByteReader wrapArguments(CallFrame frame) {
+        return argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
     }
 
     private static boolean hasRequestId(CallFrame frame) {
@@ -205,7 +231,7 @@ final class CallDecoder {
     }
 
     private boolean refuseCall(ClientCall call, ErrorCode code, String message) {
-        onInvalidCall.accept(call.getCaller(), new CallError(code, Outcome.NOT_APPLIED, message));
+        replySender.accept(call.getCaller(), new CallError(code, Outcome.NOT_APPLIED, message).encodeReply());
         return false;
     }
 }

@@ -1,7 +1,10 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.request.Requests;
@@ -9,10 +12,17 @@ import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFlags;
+import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.HomeRedirect.Target;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the admitted calls of clients, and stores their results within the shard's {@link WriteLimits}. */
 final class ClientCallRunner {
+    private static final CallError CANCELLATION =
+            new CallError(ErrorCode.REQUEST_CANCELLED, Outcome.NOT_APPLIED, "the request was cancelled");
+
     private final Requests requests;
     private final CallDecoder decoder;
     private final HomePartitionCache homes;
@@ -70,11 +80,15 @@ final class ClientCallRunner {
      */
     boolean tryExecuteCall(ClientCall call) {
         if (call.isCancellation()) {
-            storeCancellation(call);
+            storeReply(call, CANCELLATION.encodeReply());
             return true;
         }
         if (call.arguments instanceof InvalidCall invalidCall) {
             refuseInvalidCall(call, invalidCall);
+            return true;
+        }
+        if (call.homeRole == HomeRole.RECORD_PARTITION) {
+            storeReply(call, new HomeRedirect(Target.RECORDED_HOME, call.selectedHomeHash).encodeReply());
             return true;
         }
         String refusal = call.function.isReadOnly() ? null : logRefusal;
@@ -91,7 +105,7 @@ final class ClientCallRunner {
         if (call.arguments == null && !decoder.tryRestoreArguments(call)) {
             return false;
         }
-        Requests.startResult(result, homes.getResultEpoch(call.partitionHash), call.fingerprint);
+        requests.startResult(result, homes.getResultEpoch(call.partitionHash), call);
         Status status = runner.runFunction(call, result);
         predictor.recordExecution(call, transaction);
         finishExecution(call, status, refusal);
@@ -137,24 +151,22 @@ final class ClientCallRunner {
         return true;
     }
 
-    private void storeCancellation(ClientCall call) {
+    private void refuseInvalidCall(ClientCall call, InvalidCall invalidCall) {
+        if (invalidCall.isFinal() && !call.hasFlag(CallFlags.TRANSCODED)) {
+            storeReply(call, invalidCall.createError().encodeReply());
+        } else {
+            requests.failCall(call, invalidCall.createError());
+        }
+    }
+
+    /** Makes reply the result of call, which does not execute. */
+    private void storeReply(ClientCall call, byte[] reply) {
         if (logRefusal != null) {
             parker.refuseCall(call, logRefusal);
             return;
         }
-        Requests.startResult(result, homes.getResultEpoch(call.partitionHash), call.fingerprint);
-        requests.storeCancellation(call, result);
-    }
-
-    private void refuseInvalidCall(ClientCall call, InvalidCall invalidCall) {
-        if (!invalidCall.isFinal()) {
-            requests.failCall(call, invalidCall.createError());
-        } else if (logRefusal != null) {
-            parker.refuseCall(call, logRefusal);
-        } else {
-            Requests.startResult(result, homes.getResultEpoch(call.partitionHash), call.fingerprint);
-            result.writeBytes(invalidCall.createError().encodeReply());
-            requests.completeCall(call, result);
-        }
+        requests.startResult(result, homes.getResultEpoch(call.partitionHash), call);
+        result.writeBytes(reply);
+        requests.completeCall(call, result);
     }
 }

@@ -6,7 +6,6 @@ import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.Caller;
-import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
@@ -77,9 +76,10 @@ public final class Executor {
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
         this.ownership = ownership;
-        this.requests = new Requests(context, pipeline, metadata, statistics, this::tryRestoreArguments);
+        this.requests = new Requests(context, pipeline, metadata, statistics);
         CallPrefetcher prefetcher = new CallPrefetcher(rows, context.store().getResults(), requests, ownership);
-        this.decoder = new CallDecoder(runner, requests::failCaller, false);
+        this.decoder =
+                new CallDecoder(runner, (caller, reply) -> requests.sendReply(caller, reply, 0, reply.length), false);
         this.scheduler =
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
         this.homes = new HomePartitionCache(ownership);
@@ -245,9 +245,5 @@ public final class Executor {
             }
         }
         replies.sendReplies();
-    }
-
-    private boolean tryRestoreArguments(ClientCall call) {
-        return decoder.tryRestoreArguments(call);
     }
 }

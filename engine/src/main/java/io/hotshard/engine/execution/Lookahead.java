@@ -16,15 +16,11 @@ final class Lookahead {
 
     final int byteCount;
 
-    /** That of the catalog's comparator, before any call was decoded. */
-    final long updateCount;
-
     private final int firstCallIndex;
     private final AtomicReferenceArray<@Nullable ClientCall> calls;
     private volatile boolean cancelled;
 
-    Lookahead(CallFrame frame, long updateCount) {
-        this.updateCount = updateCount;
+    Lookahead(CallFrame frame) {
         this.frame = frame;
         this.byteCount = frame.getUnreadBytes();
         this.firstCallIndex = frame.getCallIndex() + 1;

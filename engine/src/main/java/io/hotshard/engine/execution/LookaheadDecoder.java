@@ -44,7 +44,7 @@ final class LookaheadDecoder {
         if (decoderThread != null
                 && frame.getUnreadBytes() >= MIN_FRAME_BYTES
                 && frame.getUnreadBytes() <= MAX_TOTAL_BYTES - totalBytes) {
-            Lookahead lookahead = new Lookahead(frame, catalog.getComparator().getUpdateCount());
+            Lookahead lookahead = new Lookahead(frame);
             lookaheads.add(lookahead);
             totalBytes += lookahead.byteCount;
             currentFrame = null;
@@ -61,9 +61,6 @@ final class LookaheadDecoder {
             if (currentLookahead == null) {
                 // The frame arrived behind a long queue, or is a part of a split one.
                 submitFrame(catalog, connection, frame, arrivalNs);
-            } else if (currentLookahead.updateCount != catalog.getComparator().getUpdateCount()) {
-                // The lookup of a jar that has been announced since can have overtaken the frame.
-                currentLookahead = null;
             }
         }
         ClientCall call = currentLookahead == null ? null : currentLookahead.findCurrentCall();

@@ -4,7 +4,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
-import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
@@ -12,13 +11,14 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.engine.legacy.LegacyLookups;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
-import io.hotshard.protocol.Fingerprinter;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
@@ -26,47 +26,38 @@ import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes each request take effect at most once, and gives all its attempts the same reply.
  *
- * <p>A stored result is {@code epoch:1 fingerprint:8 reply}, with a fingerprint of 4 bytes if layout 1 or 2 wrote it.
- * While an attempt waits, for rows or for the disk, it is the request's only candidate: later attempts attach to it.
+ * <p>While an attempt waits, for rows or for a lookup, it is the request's only candidate: later attempts attach to it.
  */
 public final class Requests {
-    private static final int HEADER_BYTES = 1 + Long.BYTES;
-    private static final int NARROW_HEADER_BYTES = 1 + Integer.BYTES;
+    private static final byte[] NO_REPLY = {};
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int RETRY_DELAY_MS = 20;
     private static final int CLOCK_RETRY_DELAY_MS = 250;
-    private static final CallError CANCELLATION =
-            new CallError(ErrorCode.REQUEST_CANCELLED, Outcome.NOT_APPLIED, "the request was cancelled");
 
     private final EngineContext context;
     private final ResultStore results;
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
-    private final Predicate<ClientCall> argumentDecoder;
     private final WaitingCalls waitingCalls = new WaitingCalls();
 
     private final DiskLookups diskLookups;
+    private final LegacyLookups legacyLookups = new LegacyLookups();
+    private final StoredResult storedHeader = new StoredResult();
     private final ByteWriter storedResult = new ByteWriter();
     private final RateLimitedLog failedCallLog =
             new RateLimitedLog(LoggerFactory.getLogger(Requests.class)::warn, "Failed call");
     private long readCallCount;
+    /** The length of the header that {@link #startResult} wrote last. */
+    private int headerBytes;
 
-    /** argumentDecoder restores the arguments of a call that has waited, and returns false if it cannot. */
-    public Requests(
-            EngineContext context,
-            CommitPipeline pipeline,
-            ShardMetadata metadata,
-            CallStatistics statistics,
-            Predicate<ClientCall> argumentDecoder) {
-        this.argumentDecoder = argumentDecoder;
+    public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
         this.results = context.store().getResults();
         this.diskLookups = new DiskLookups(results, context.heap().openAccount(HeapPool.WAITING_CALLS));
@@ -99,7 +90,7 @@ public final class Requests {
                 call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
                 // An ID that executed before the time was corrected is in the future, and still has its result.
-                return isExpiryDeferred ? checkTimestamp(call) : checkLead(call);
+                return (isExpiryDeferred ? checkTimestamp(call) : checkLead(call)) && checkLegacyHomes(call);
             }
             case FOUND -> replyWithStored(call, storedResult.getArray(), storedResult.getLength());
             case MAYBE_ON_DISK -> startDiskLookup(call);
@@ -115,9 +106,9 @@ public final class Requests {
     /** Returns what the shard has admitted so far, if it now runs catalogVersion. */
     public ShardProgress describeProgress(long catalogVersion) {
         return new ShardProgress(
+                context.shardId(),
                 catalogVersion,
-                metadata.getMaxAdmittedTimestampMs(),
-                Math.max(results.getMaxTimestampMs(), metadata.getExpiryFloorMs()),
+                Math.max(metadata.getMaxAdmittedTimestampMs(), results.getMaxTimestampMs()),
                 metadata.getExpiryFloorMs());
     }
 
@@ -143,17 +134,29 @@ public final class Requests {
     }
 
     public boolean hasCompletedLookups() {
-        return diskLookups.hasCompletions();
+        return diskLookups.hasCompletions() || legacyLookups.hasCompletions();
     }
 
-    /** Handles the oldest completed disk lookup. Returns its call if that is its request's first attempt. */
-    @Nullable
-    public ClientCall finishDiskLookup() {
+    /** Handles one completed lookup. Returns its call if that is its request's first attempt. */
+    public @Nullable ClientCall finishLookup() {
+        return diskLookups.hasCompletions() ? finishDiskLookup() : finishLegacyLookup();
+    }
+
+    private @Nullable ClientCall finishDiskLookup() {
         DiskLookups.Completion lookup = diskLookups.takeCompletion();
         if (lookup.storedResult().length == 0) {
-            return lookup.call();
+            return checkLegacyHomes(lookup.call()) ? lookup.call() : null;
         }
         replyWithStored(lookup.call(), lookup.storedResult(), lookup.storedResult().length);
+        return null;
+    }
+
+    private @Nullable ClientCall finishLegacyLookup() {
+        LegacyLookups.Completion lookup = legacyLookups.takeCompletion();
+        if (lookup.reply().length == 0) {
+            return lookup.call();
+        }
+        sendReply(lookup.call(), lookup.reply(), 0, lookup.reply().length);
         return null;
     }
 
@@ -167,10 +170,14 @@ public final class Requests {
     }
 
     /** Replaces the content of result with the header of a stored result, to which the reply is then appended. */
-    public static void startResult(ByteWriter result, byte epoch, long fingerprint) {
+    public void startResult(ByteWriter result, byte epoch, ClientCall call) {
         clearResult(result);
-        result.writeByte(epoch);
-        result.writeLong(fingerprint);
+        StoredResult.writeFingerprints(
+                result, epoch, call.fingerprint, call.constructedFingerprint, LegacyLookups.hasLegacyId(call));
+        if (call.homeRole == HomeRole.RECORDED_HOME) {
+            StoredResult.writeHomeRecordTag(result, call.getFunctionId());
+        }
+        headerBytes = result.getLength();
     }
 
     /** Stores result, in the same batch as the call's effects, and sends its reply. */
@@ -185,14 +192,8 @@ public final class Requests {
                             0,
                             result.getLength());
         }
-        CallError.markReplyFinal(result.getArray(), HEADER_BYTES);
-        sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
-    }
-
-    /** Makes REQUEST_CANCELLED the request's result. The parameter result holds the header of {@link #startResult}. */
-    public void storeCancellation(ClientCall call, ByteWriter result) {
-        result.writeBytes(CANCELLATION.encodeReply());
-        completeCall(call, result);
+        CallError.markReplyFinal(result.getArray(), headerBytes);
+        sendReply(call, result.getArray(), headerBytes, result.getLength() - headerBytes);
     }
 
     /** Returns the attempt of call's request that waits for rows or for the partition lock, or null. */
@@ -203,7 +204,7 @@ public final class Requests {
 
     /** Sends the reply in result, and does not store it. */
     public void refuseCall(ClientCall call, ByteWriter result) {
-        sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
+        sendReply(call, result.getArray(), headerBytes, result.getLength() - headerBytes);
     }
 
     /** Answers call without storing a result. */
@@ -263,8 +264,8 @@ public final class Requests {
                 ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, CLOCK_RETRY_DELAY_MS, context.nodeId(), 0);
     }
 
-    void sendReply(ClientCall call, byte[] reply, int offset, int length) {
-        if (call.hasKnownFunction()) {
+    private void sendReply(ClientCall call, byte[] reply, int offset, int length) {
+        if (call.hasKnownFunction() && reply[offset] != ReplyFrame.HOME_REDIRECT) {
             recordReply(call, reply, offset, length);
         }
         pipeline.addReply(call.connection, call.callId, reply, offset, length);
@@ -297,60 +298,62 @@ public final class Requests {
     }
 
     private void replyWithStored(ClientCall call, byte[] result, int length) {
-        ByteReader reader = new ByteReader(result, 1, length - 1);
-        boolean isWide = ((long) result[NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
-        long fingerprint = isWide ? reader.readLong() : reader.readInt();
-        long mask = isWide ? -1 : Integer.toUnsignedLong(-1);
-        // A cancellation applies to the ID, whatever encoding of the arguments an attempt has.
-        boolean isEqual = ((fingerprint ^ call.fingerprint) & mask) == 0
-                || CallError.isCancellationReply(result, reader.getPosition());
-        CallError constructorError = isEqual ? null : findTransientConstructorError(call);
-        if (constructorError != null) {
-            failCall(call, constructorError);
-        } else if (isEqual || ((fingerprint ^ computeConstructedFingerprint(call)) & mask) == 0) {
-            CallError.markReplyFinal(result, reader.getPosition());
-            sendReply(call, result, reader.getPosition(), reader.getRemainingBytes());
+        storedHeader.readHeader(result, 0, length);
+        if (call.isLegacyLookup() && !storedHeader.mayBeLegacy()) {
+            failCall(call, ((InvalidCall) call.requireArguments()).createError());
+        } else if (matchesStoredHeader(call) || CallError.isCancellationReply(result, storedHeader.getReplyOffset())) {
+            // A cancellation applies to the ID, whatever encoding of the arguments an attempt has.
+            CallError.markReplyFinal(result, storedHeader.getReplyOffset());
+            sendReply(call, result, storedHeader.getReplyOffset(), length - storedHeader.getReplyOffset());
+        } else if (call.arguments instanceof InvalidCall invalid && invalid.isTransient()) {
+            // Only a later attempt can compare the constructed arguments.
+            failCall(call, invalid.createError());
         } else {
             String message = "the request ID was used with another function or other arguments";
-            failCall(call, new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message));
+            CallError conflict = new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message);
+            if (call.signature != null && storedHeader.mayBeLegacy() && LegacyLookups.hasLegacyId(call)) {
+                startLegacyLookup(call, conflict.encodeReply());
+            } else {
+                failCall(call, conflict);
+            }
         }
     }
 
-    /** Restores the arguments of call. Returns an error if only a later attempt can compare the constructed ones. */
-    private @Nullable CallError findTransientConstructorError(ClientCall call) {
-        if (call.arguments instanceof InvalidCall invalid) {
-            return invalid.outcome() == Outcome.UNKNOWN || invalid.code() == ErrorCode.OVERLOADED
-                    ? invalid.createError()
-                    : null;
+    private boolean matchesStoredHeader(ClientCall call) {
+        if (!call.isLegacyLookup()) {
+            return storedHeader.hasFingerprint(call.fingerprint)
+                    || storedHeader.hasFingerprint(call.constructedFingerprint);
         }
-        return call.arguments != null || argumentDecoder.test(call)
-                ? null
-                : createOverloadError("the arguments could not be constructed again");
+        for (ByteReader fingerprints = call.wrapArguments(new ByteReader());
+                fingerprints.getRemainingBytes() >= Long.BYTES; ) {
+            if (storedHeader.hasFingerprint(fingerprints.readLong())) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Returns the fingerprint that call has over HTTP, where the constructor runs before the arguments are encoded. */
-    private static long computeConstructedFingerprint(ClientCall call) {
-        if (!call.isValid()) {
-            return call.fingerprint;
+    /** Returns true if no other partition can have a legacy result of call. Otherwise it waits, or has been answered. */
+    private boolean checkLegacyHomes(ClientCall call) {
+        boolean needsLookup = LegacyLookups.mayHaveOtherHome(call);
+        if (needsLookup) {
+            startLegacyLookup(call, NO_REPLY);
         }
-        ByteWriter encoded = new ByteWriter();
-        try {
-            encodeArguments(call.function, call.requireArguments(), encoded);
-        } catch (RuntimeException _) {
-            // No front end can have sent values that have no encoding.
-            return call.fingerprint;
-        }
-        return new Fingerprinter()
-                .computeFingerprint(call.function.getId(), encoded.getArray(), 0, encoded.getLength());
+        return !needsLookup;
     }
 
-    private static <A extends Record> void encodeArguments(
-            TransactionFunction<A, ?> function, Record arguments, ByteWriter output) {
-        function.getArgumentCodec().encode(function.getArgumentType().cast(arguments), output);
+    private void startLegacyLookup(ClientCall call, byte[] defaultReply) {
+        if (!legacyLookups.hasCapacity()) {
+            failCall(call, createOverloadError("too many request IDs from before the upgrade are being looked up"));
+            return;
+        }
+        registerWaitingCall(call);
+        call.transitionTo(CallState.AWAITING_REMOTE_LOOKUP);
+        legacyLookups.addCall(call, defaultReply);
     }
 
     private void attachRetry(ClientCall original, ClientCall retry) {
-        if ((original.isLookup() && !retry.isLookup()) || (!original.isValid() && retry.isValid())) {
+        if (!original.isValid() && (retry.isValid() || retry.flags != original.flags)) {
             // Without a stored result, the original's reply is a refusal that does not apply to retry.
             failCall(retry, createOverloadError("a lookup of this request ID is in progress"));
             return;

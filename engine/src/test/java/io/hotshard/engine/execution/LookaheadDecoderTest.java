@@ -15,7 +15,6 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.api.VersionComparator;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.CallFrame;
@@ -43,7 +42,6 @@ final class LookaheadDecoderTest {
         }
     }
 
-    private final AtomicLong updateCount = new AtomicLong();
     private final AtomicLong retryRequestCount = new AtomicLong();
     private final Catalog catalog = createCatalog();
     private final List<Runnable> tasks = new ArrayList<>();
@@ -71,19 +69,6 @@ final class LookaheadDecoderTest {
 
         assertNextCall(0, frame);
         assertNull(findNextCall(createCatalog(), frame));
-    }
-
-    @Test
-    void ignoresCallsThatWereDecodedBeforeAnotherJarWasAnnounced() {
-        CallFrame frame = offerFrame(LARGE_CALL_COUNT);
-        tasks.getFirst().run();
-        assertNextCall(0, frame);
-
-        updateCount.incrementAndGet();
-        // This frame stands for the other jar's lookup.
-        assertNull(findNextCall(catalog, offerFrame(1)));
-
-        assertNull(findNextCall(catalog, frame));
     }
 
     /** The executor decodes an invalid call again, and only its answer may use up a retry. */
@@ -178,11 +163,6 @@ final class LookaheadDecoderTest {
                 return false;
             }
         };
-        return new Catalog(application, 0, monitor, new VersionComparator() {
-            @Override
-            public long getUpdateCount() {
-                return updateCount.get();
-            }
-        });
+        return new Catalog(application, 0, monitor);
     }
 }

@@ -1,7 +1,6 @@
 package io.hotshard.protocol.json;
 
 import io.hotshard.api.codec.RecordSchema;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Cached reflective access to a record's canonical constructor and fields. An accessor can return another value. */
+/** Cached reflective access to a record's fields. An accessor can return another value. */
 public final class RecordAccess {
     private static final ClassValue<RecordAccess> INSTANCES = new ClassValue<>() {
         @Override
@@ -19,17 +18,11 @@ public final class RecordAccess {
     };
 
     private final RecordSchema schema;
-    private final Constructor<?> constructor;
+
     private final Map<String, Field> fieldsByName = new HashMap<>();
 
     private RecordAccess(RecordSchema schema) {
         this.schema = schema;
-        try {
-            constructor = schema.recordType().getDeclaredConstructor(schema.getComponentTypes());
-        } catch (NoSuchMethodException e) {
-            throw new IllegalStateException(schema.recordType().getName() + " has no canonical constructor", e);
-        }
-        constructor.setAccessible(true);
         for (Field field : schema.recordType().getDeclaredFields()) {
             field.setAccessible(true);
             fieldsByName.put(field.getName(), field);
@@ -54,28 +47,12 @@ public final class RecordAccess {
         return schema.components();
     }
 
-    /** Calls the constructor, and rethrows its unchecked exceptions as they are. */
-    Object createRecord(@Nullable Object[] componentValues) {
-        try {
-            return constructor.newInstance(componentValues);
-        } catch (ReflectiveOperationException e) {
-            throw unwrapFailure(e);
-        }
-    }
-
     @Nullable
     Object getValue(Object record, RecordSchema.Component component) {
         try {
             return Objects.requireNonNull(fieldsByName.get(component.getName())).get(record);
         } catch (ReflectiveOperationException e) {
-            throw unwrapFailure(e);
+            throw new IllegalStateException("cannot access " + component.getQualifiedName(), e);
         }
-    }
-
-    private RuntimeException unwrapFailure(ReflectiveOperationException failure) {
-        return failure.getCause() instanceof RuntimeException cause
-                ? cause
-                : new IllegalStateException(
-                        "cannot access " + schema.recordType().getName(), failure);
     }
 }

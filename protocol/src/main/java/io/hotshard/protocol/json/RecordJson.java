@@ -13,7 +13,11 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.ResultCodec;
+import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.api.schema.RefusedRecords;
+import io.hotshard.api.schema.ValueSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,12 +55,19 @@ public final class RecordJson {
     private RecordJson() {}
 
     public static <R extends Record> R parseRecord(Class<R> recordType, byte[] json) {
-        return parseComponents(recordType, json).constructRecord(recordType, () -> {});
+        byte[] encoded = transcodeRecord(ValueSchema.describeRecord(recordType), json);
+        try {
+            return Codecs.getArgumentCodec(recordType).decode(new ByteReader(encoded));
+        } catch (RuntimeException e) {
+            throw RefusedRecords.isRefusal(e)
+                    ? RefusedRecords.describeRefusal(recordType, new ByteReader(encoded), e)
+                    : e;
+        }
     }
 
-    /** Does the part of {@link #parseRecord} that runs no constructor. */
-    public static ParsedRecord parseComponents(Class<? extends Record> recordType, byte[] json) {
-        return parseJson(json, parser -> new RecordReader(parser).readRecord(recordType));
+    /** Returns the binary form of a record. It runs no constructor. */
+    public static byte[] transcodeRecord(ValueSchema schema, byte[] json) {
+        return parseJson(json, parser -> new JsonTranscoder(parser).transcodeRecord(schema));
     }
 
     public static <R extends Record> R parseRecord(Class<R> recordType, String json) {
@@ -88,12 +99,12 @@ public final class RecordJson {
      * Formats a binary result, so that the text depends on no constructor, accessor or appended field. Fields that
      * function lacks remain in result, and a constant that it lacks causes a MalformedDataException.
      */
-    public static byte[] formatResult(TransactionFunction<?, ?> function, ByteReader result) {
-        Enum<?> rejection = ResultCodec.readRejection(result, function.getRejections());
+    public static byte[] formatResult(FunctionSignature.Version function, ByteReader result) {
+        String rejection = ResultCodec.readRejection(result, function.rejections());
         return formatJson(output -> {
             output.writeStartObject();
             output.writeStringField(STATUS_FIELD, rejection == null ? OK_STATUS : Result.formatStatus(rejection));
-            new ResultTranscoder(result, output).copyComponents(function.getValueType());
+            new ResultTranscoder(result, output).copyComponents(function.value());
             output.writeEndObject();
         });
     }
@@ -149,7 +160,7 @@ public final class RecordJson {
         } catch (JsonProcessingException e) {
             String pointer = parser.getParsingContext().pathAsPointer().toString();
             throw new InvalidArgumentException(
-                    "malformed JSON" + (pointer.isEmpty() ? "" : " at " + RecordReader.abbreviateText(pointer)) + ": "
+                    "malformed JSON" + (pointer.isEmpty() ? "" : " at " + JsonTranscoder.abbreviateText(pointer)) + ": "
                             + e.getOriginalMessage());
         }
     }

@@ -15,6 +15,8 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.api.schema.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +85,7 @@ class RecordJsonTest {
                 .rejectWith(Answer.class)
                 .reads((context, empty) -> Result.ok());
         Result<Empty> rejection = Result.reject(Answer.OK);
-        byte[] json = RecordJson.formatResult(function, new ByteReader(new byte[] {1}));
+        byte[] json = RecordJson.formatResult(describeFunction(function), new ByteReader(new byte[] {1}));
         assertEquals("{\"status\":\"REJECTED:OK\"}", new String(json, StandardCharsets.UTF_8));
         assertEquals(
                 rejection,
@@ -113,7 +115,7 @@ class RecordJsonTest {
         ByteWriter result = new ByteWriter();
         function.getResultCodec().encode(Result.ok(RecordJson.parseRecord(Sample.class, "{" + fields)), result);
 
-        byte[] json = RecordJson.formatResult(function, new ByteReader(result.toByteArray()));
+        byte[] json = RecordJson.formatResult(describeFunction(function), new ByteReader(result.toByteArray()));
 
         assertEquals("{\"status\":\"OK\"," + fields, new String(json, UTF_8));
     }
@@ -234,5 +236,12 @@ class RecordJsonTest {
         String message = assertThrows(InvalidArgumentException.class, () -> RecordJson.parseRecord(Sample.class, json))
                 .getMessage();
         assertTrue(message.contains(expectedText), message);
+    }
+
+    private static FunctionSignature.Version describeFunction(TransactionFunction<?, ?> function) {
+        Schema schema = Schema.describeDeclarations(List.of(), List.of(function), null);
+        return FunctionSignature.mergeDeclarations(function, schema.functions())
+                .versions()
+                .get(0);
     }
 }

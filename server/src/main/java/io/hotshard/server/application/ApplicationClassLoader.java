@@ -33,20 +33,16 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getPackageName());
 
-    /** An estimate of the metaspace, the compiled code and this loader's own data for each byte of a class file. */
-    private static final int BYTES_PER_CLASS_FILE_BYTE = 8;
-
-    private final JarEntries entries;
+    private final Map<String, byte[]> entriesByName;
     private final Attributes manifest;
     private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
     private final CallGraph callGraph;
     private final Callbacks callbacks;
-    private long initializationBytes;
 
     /** Applies {@link ReferenceChecker} to the jar's classes that are reachable from rootClassName. */
     ApplicationClassLoader(Map<String, byte[]> entriesByName, String rootClassName) {
         super(NAME, ApplicationClassLoader.class.getClassLoader());
-        this.entries = new JarEntries(entriesByName);
+        this.entriesByName = entriesByName;
         this.manifest = JarEntries.parseManifest(entriesByName.get(JarFile.MANIFEST_NAME));
         Deque<String> pendingNames = new ArrayDeque<>(List.of(rootClassName));
         while (!pendingNames.isEmpty()) {
@@ -62,23 +58,6 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
 
     Set<String> getReachableClassNames() {
         return reachableClassFilesByName.keySet();
-    }
-
-    JarEntries getEntries() {
-        return entries;
-    }
-
-    /** Adds what the initialization of the application allocated, which bounds what its static fields hold. */
-    synchronized void addInitializationBytes(long byteCount) {
-        initializationBytes += byteCount;
-    }
-
-    /** Returns an upper estimate of the heap and metaspace that this loader holds besides its entries. */
-    synchronized long estimateRetainedBytes() {
-        long classFileBytes = reachableClassFilesByName.values().stream()
-                .mapToLong(classFile -> classFile.length)
-                .sum();
-        return Math.max(0, initializationBytes) + BYTES_PER_CLASS_FILE_BYTE * classFileBytes + entries.getIndexBytes();
     }
 
     @Override
@@ -97,7 +76,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
 
     @Override
     protected @Nullable URL findResource(String name) {
-        byte[] content = entries.findEntry(name);
+        byte[] content = entriesByName.get(name);
         return content == null ? null : MemoryUrlHandler.createUrl(name, content);
     }
 
@@ -111,9 +90,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         if (classFile == null) {
             return super.loadClass(name, resolve);
         }
-        long allocatedBytes = ThreadBudget.getCurrentThreadAllocatedBytes();
         byte[] instrumented = instrumentClass(classFile);
-        initializationBytes -= ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes;
         definePackageOf(name);
         return defineClass(name, instrumented, 0, instrumented.length);
     }
@@ -142,7 +119,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     private byte @Nullable [] findClassFile(String className) {
         return SHARED_PREFIXES.stream().anyMatch(className::startsWith)
                 ? null
-                : entries.findEntry(className.replace('.', '/') + ".class");
+                : entriesByName.get(className.replace('.', '/') + ".class");
     }
 
     private byte[] instrumentClass(byte[] classFile) {

@@ -3,37 +3,19 @@ package io.hotshard.server.application;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.jar.Attributes;
 import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** The expanded content of a jar, which can be released and is then read again on demand. Thread-safe. */
+/** Expands a jar. */
 final class JarEntries {
     private static final int MAX_UNCOMPRESSED_BYTES = 64 << 20;
 
-    /** Sorted. It answers most lookups of the server's own classes without the content. */
-    private final int[] nameHashes;
-
-    private @Nullable Map<String, byte[]> pinnedEntries;
-    private WeakReference<Map<String, byte[]>> cachedEntries;
-    private @Nullable Callable<byte[]> jarReader;
-
-    JarEntries(Map<String, byte[]> entriesByName) {
-        nameHashes = entriesByName.keySet().stream()
-                .mapToInt(String::hashCode)
-                .sorted()
-                .toArray();
-        pinnedEntries = entriesByName;
-        cachedEntries = new WeakReference<>(entriesByName);
-    }
+    private JarEntries() {}
 
     static Map<String, byte[]> readEntries(byte[] jar) throws IOException {
         Map<String, byte[]> entriesByName = new HashMap<>();
@@ -62,30 +44,5 @@ final class JarEntries {
         } catch (IOException _) {
             return new Attributes();
         }
-    }
-
-    synchronized byte @Nullable [] findEntry(String name) {
-        if (Arrays.binarySearch(nameHashes, name.hashCode()) < 0) {
-            return null;
-        }
-        Map<String, byte[]> entriesByName = pinnedEntries != null ? pinnedEntries : cachedEntries.get();
-        if (entriesByName == null) {
-            try {
-                entriesByName = readEntries(Objects.requireNonNull(jarReader).call());
-            } catch (Exception e) {
-                throw new IllegalStateException("cannot read entry " + name + " of an earlier version's jar", e);
-            }
-            cachedEntries = new WeakReference<>(entriesByName);
-        }
-        return entriesByName.get(name);
-    }
-
-    synchronized void releaseContent(Callable<byte[]> newJarReader) {
-        jarReader = newJarReader;
-        pinnedEntries = null;
-    }
-
-    long getIndexBytes() {
-        return (long) Integer.BYTES * nameHashes.length;
     }
 }

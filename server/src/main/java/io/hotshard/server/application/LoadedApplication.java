@@ -3,7 +3,6 @@ package io.hotshard.server.application;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
-import io.hotshard.api.RevisedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,7 +11,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** An application that is ready to run. The factory methods throw ConfigurationException for one that is not. */
@@ -46,47 +44,16 @@ public record LoadedApplication(Application application, Catalog catalog) {
         return loadEntries(JarEntries.readEntries(jar), version);
     }
 
-    /** Loads jar, for analysis only, so that recordType and the records nested in it accept any components. */
-    public static LoadedApplication loadWithoutValidation(byte[] jar, Class<?> recordType) throws IOException {
-        Map<String, byte[]> entriesByName = JarEntries.readEntries(jar);
-        RecordConstructors.removeValidation(recordType, entriesByName);
-        return loadEntries(entriesByName, 0);
-    }
-
     /** Refuses a jar if neither it nor the server has a class that is reachable from its application. */
     public static void checkLibraries(byte[] jar) throws IOException {
         Map<String, byte[]> entriesByName = JarEntries.readEntries(jar);
         LibraryChecker.checkReachableClasses(entriesByName, findApplicationClassName(entriesByName));
     }
 
-    /** Returns the functions whose homes this application declares to have changed, or null. */
-    public @Nullable Catalog findPreviousRevision() {
-        return application instanceof RevisedApplication revised
-                ? ExecutionGuard.runInitialization(
-                        application.getClass().getClassLoader(),
-                        () -> new Catalog(revised.getPreviousRevision(), catalog.getVersion(), catalog.getMonitor()))
-                : null;
-    }
-
-    /** Frees the jar's expanded content, for a version that no longer runs. jarReader provides it again if needed. */
-    public void releaseJar(Callable<byte[]> jarReader) {
-        if (application.getClass().getClassLoader() instanceof ApplicationClassLoader loader) {
-            loader.getEntries().releaseContent(jarReader);
-        }
-    }
-
-    /** Returns an upper estimate of the heap and metaspace that this version holds after {@link #releaseJar}. */
-    public long estimateRetainedBytes() {
-        return application.getClass().getClassLoader() instanceof ApplicationClassLoader loader
-                ? loader.estimateRetainedBytes()
-                : 0;
-    }
-
     private static LoadedApplication loadEntries(Map<String, byte[]> entriesByName, long version) {
         String className = findApplicationClassName(entriesByName);
         ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
-        long allocatedBytes = ThreadBudget.getCurrentThreadAllocatedBytes();
-        LoadedApplication loaded = ExecutionGuard.runInitialization(loader, () -> {
+        return ExecutionGuard.runInitialization(loader, () -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
                 for (String name : loader.getReachableClassNames()) {
@@ -107,8 +74,6 @@ public record LoadedApplication(Application application, Catalog catalog) {
                 throw failure;
             }
         });
-        loader.addInitializationBytes(ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes);
-        return loaded;
     }
 
     /** A class that needs a missing one fails when a call uses it, as on any JVM. {@link #checkLibraries} reports it. */

@@ -89,10 +89,6 @@ final class ThreadBudget {
         this.estimatedAllocatedBytes = estimatedAllocatedBytes;
     }
 
-    static long getCurrentThreadAllocatedBytes() {
-        return THREADS.getCurrentThreadAllocatedBytes();
-    }
-
     void setLimits(Limits newLimits) {
         limits = newLimits;
     }

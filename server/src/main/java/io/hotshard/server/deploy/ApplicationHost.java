@@ -6,12 +6,12 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.UnsupportedFormatException;
-import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.DeploymentAgent;
 import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
@@ -25,11 +25,12 @@ import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.InitialApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.deploy.ReleaseLoader.LoadedRelease;
-import io.hotshard.server.http.FrontEndCatalogs;
+import io.hotshard.server.http.FrontEndSchemas;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.legacy.DeploymentConverter;
 import io.hotshard.server.legacy.LegacyApplicationFiles;
 import io.hotshard.server.legacy.LegacyNodeReport;
+import io.hotshard.server.legacy.LegacyResultLookup;
 import io.hotshard.server.legacy.LegacyVersions;
 import io.hotshard.server.node.FatalFailures;
 import io.hotshard.server.node.Node;
@@ -61,7 +62,7 @@ public final class ApplicationHost implements AutoCloseable {
     /** Below every shard's version, so that a replica neither leads nor executes. */
     private static final long NO_VERSION = -1;
 
-    private record Running(LoadedApplication application, Catalog engineCatalog, FrontEndCatalogs frontEndCatalogs) {}
+    private record Running(LoadedApplication application, Catalog engineCatalog, FrontEndSchemas frontEndCatalogs) {}
 
     /** The agent belongs to this thread once the constructor has returned. */
     private final ScheduledExecutorService loader = createExecutor("application-loader");
@@ -77,6 +78,7 @@ public final class ApplicationHost implements AutoCloseable {
     private final ReleaseLoader releases;
     private final @Nullable LegacyNodeReport legacyReport;
     private final ShardVersionProbe versionProbe = new ShardVersionProbe(this::forwardCall);
+    private final LegacyResultLookup legacyResults = new LegacyResultLookup(this::loadLegacyCatalog, this::forwardCall);
     private final DeploymentAgent agent;
 
     private volatile @Nullable Node node;
@@ -142,7 +144,7 @@ public final class ApplicationHost implements AutoCloseable {
     }
 
     /** Throws UNAVAILABLE until the node has the application. */
-    public FrontEndCatalogs getFrontEndCatalogs() {
+    public FrontEndSchemas getFrontEndSchemas() {
         Running current = running;
         if (current == null) {
             throw new HotshardException(
@@ -179,6 +181,7 @@ public final class ApplicationHost implements AutoCloseable {
     public void close() {
         loader.shutdownNow();
         maintainer.shutdownNow();
+        legacyResults.close();
         loader.close();
         maintainer.close();
     }
@@ -229,10 +232,42 @@ public final class ApplicationHost implements AutoCloseable {
     private void runMaintenance() {
         try {
             store.maintainFiles();
+            narrowLegacyVersions();
+        } catch (IOException | InterruptedException e) {
+            LOGGER.debug("Cannot narrow the legacy versions now", e);
         } catch (RuntimeException | Error e) {
             FatalFailures.reportIfOutOfMemory(e);
             LOGGER.warn("Cannot maintain the application's files, and will retry: {}", e.toString());
         }
+    }
+
+    /** A restore installs its versions while the shards answer no query, and the compare-and-set protects them. */
+    private void narrowLegacyVersions() throws IOException, InterruptedException {
+        Environment environment = new Environment();
+        Deployment deployment = store.getState().deployment();
+        if (deployment == null
+                || deployment.getPhase() != Deployment.Phase.RUNNING
+                || !environment.isDirectoryVoter()) {
+            return;
+        }
+        List<LegacyVersion> versions = LegacyVersions.readVersions(deployment, store::readPart);
+        List<LegacyVersion> narrowed = legacyResults.fetchNarrowedVersions(
+                versions, Objects.requireNonNull(node).getClusterState().getDirectory());
+        if (!narrowed.equals(versions)) {
+            environment.submitDeployment(
+                    deployment.replaceLegacyVersions(LegacyVersions.writeVersions(narrowed, store::uploadPart)));
+        }
+    }
+
+    private Catalog loadLegacyCatalog(LegacyVersion version) throws IOException {
+        return version.jarPartDigests().isEmpty()
+                ? LoadedApplication.loadFile(null).catalog()
+                : LoadedApplication.loadJar(new Blob(version.jarPartDigests()).readContent(store::readPart), 0)
+                        .catalog();
+    }
+
+    private Catalog createCatalog(LoadedRelease release) {
+        return release.application().catalog().withHistory(release.schemas(), legacyResults);
     }
 
     private void reportFailure(Throwable failure) {
@@ -297,15 +332,13 @@ public final class ApplicationHost implements AutoCloseable {
             LoadedRelease engines = releases.loadRelease(deployment.engines());
             LoadedRelease frontEnds = releases.loadRelease(deployment.frontEnds());
             LoadedRelease staged = Objects.requireNonNullElse(releases.findRelease(deployment.staged()), engines);
-            List<LegacyVersion> legacyVersions = LegacyVersions.readVersions(deployment, store::readPart);
-            LegacyResults legacyResults = LegacyResults.NONE; // IDENTITY: updateVersions(legacyVersions)
+            legacyResults.updateVersions(LegacyVersions.readVersions(deployment, store::readPart));
             Running next = new Running(
                     engines.application(),
-                    engines.application().catalog().withHistory(engines.schemas(), legacyResults),
-                    new FrontEndCatalogs(
-                            frontEnds.application().catalog(),
-                            staged.application().catalog(),
-                            new FrontEndCatalogs.OtherVersions() {},
+                    createCatalog(engines),
+                    new FrontEndSchemas(
+                            createCatalog(frontEnds),
+                            createCatalog(staged),
                             () -> versionProbe.confirmVersion(
                                     deployment.engines().version())));
             running = next;

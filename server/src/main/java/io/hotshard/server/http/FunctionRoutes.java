@@ -1,8 +1,6 @@
 package io.hotshard.server.http;
 
-import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
-import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
 import io.netty.handler.codec.http.HttpMethod;
@@ -28,30 +26,30 @@ public final class FunctionRoutes {
         CompletableFuture<byte[]> forwardCall(EncodedCall call, @Nullable RequestId requestId);
     }
 
-    private final Supplier<FrontEndCatalogs> catalogSupplier;
+    private final Supplier<FrontEndSchemas> schemaSupplier;
     private final FunctionCaller caller;
     private final LongSupplier loadSupplier;
     private final HttpCallMonitor monitor;
 
     /** The suppliers are called for each request, on the connection's event loop. */
     public FunctionRoutes(
-            Supplier<FrontEndCatalogs> catalogSupplier,
+            Supplier<FrontEndSchemas> schemaSupplier,
             Supplier<HotshardClient> clientSupplier,
             LongSupplier loadSupplier,
             HttpCallMonitor monitor) {
         this(
-                catalogSupplier,
+                schemaSupplier,
                 (call, requestId) -> clientSupplier.get().forwardCall(call, requestId),
                 loadSupplier,
                 monitor);
     }
 
     FunctionRoutes(
-            Supplier<FrontEndCatalogs> catalogSupplier,
+            Supplier<FrontEndSchemas> schemaSupplier,
             FunctionCaller caller,
             LongSupplier loadSupplier,
             HttpCallMonitor monitor) {
-        this.catalogSupplier = catalogSupplier;
+        this.schemaSupplier = schemaSupplier;
         this.caller = caller;
         this.loadSupplier = loadSupplier;
         this.monitor = monitor;
@@ -65,7 +63,7 @@ public final class FunctionRoutes {
                 "/v1/openapi.json",
                 Access.APPLICATION,
                 _ -> CompletableFuture.completedFuture(ApiResponse.createJson(
-                        OpenApiDocument.describeCatalog(catalogSupplier.get().current()))));
+                        OpenApiDocument.describeCatalog(schemaSupplier.get().current()))));
     }
 
     private CompletionStage<ApiResponse> serveSingleCall(ApiRequest request) {
@@ -89,46 +87,14 @@ public final class FunctionRoutes {
     }
 
     private CompletableFuture<ApiResponse> serveCall(JsonCall call) {
-        FrontEndCatalogs catalogs = catalogSupplier.get();
+        FrontEndSchemas schemas = schemaSupplier.get();
         long startNs = System.nanoTime();
-        ResponseDeadline deadline = new ResponseDeadline(startNs);
+
         return CompletableFuture.completedFuture(call)
-                .thenCompose(_ -> fetchResult(call, catalogs, deadline))
+                .thenCompose(_ -> JsonCallForwarder.fetchResult(call, schemas, caller))
                 .whenComplete(
                         (_, failure) -> monitor.recordCall(call, startNs, failure == null ? null : failure.getCause()))
-                .thenCompose(result -> deadline.limitWait(
-                        catalogs.formatResult(call.getFunctionName(), call.getParsedRequestId(), result)))
+                .thenApply(result -> schemas.formatResult(call.getFunctionName(), result))
                 .thenApply(json -> new ApiResponse(HttpResponseStatus.OK, ApiResponse.JSON_CONTENT_TYPE, json));
-    }
-
-    private CompletableFuture<byte[]> fetchResult(JsonCall call, FrontEndCatalogs catalogs, ResponseDeadline deadline) {
-        TransactionFunction<?, ?> function = catalogs.current().findFunction(call.getFunctionName());
-        if (function != null && function.isReadOnly()) {
-            return forwardRead(call, catalogs);
-        }
-        RequestId requestId;
-        try {
-            requestId = call.parseRequestId();
-        } catch (HotshardException invalidId) {
-            try {
-                call.getFunction(catalogs.current());
-            } catch (HotshardException unknownFunction) {
-                return catalogs.confirmRefusal(call, unknownFunction);
-            }
-            throw invalidId;
-        }
-        return new ForwardedWrite(call, requestId, catalogs, caller, deadline).fetchResult();
-    }
-
-    private CompletableFuture<byte[]> forwardRead(JsonCall call, FrontEndCatalogs catalogs) {
-        EncodedCall encodedCall;
-        try {
-            encodedCall = call.encodeCall(catalogs.current());
-        } catch (RuntimeException | Error refusal) {
-            return catalogs.confirmRefusal(call, refusal);
-        }
-        return caller.forwardCall(encodedCall, null)
-                .exceptionallyCompose(
-                        failure -> CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 }

@@ -2,21 +2,23 @@ package io.hotshard.server.http;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
-import io.hotshard.api.FunctionMonitor;
-import io.hotshard.api.FunctionMonitor.Phase;
-import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.client.core.EncodedCall;
-import io.hotshard.protocol.json.ParsedRecord;
+import io.hotshard.protocol.CallFlags;
+import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** A call as it arrives over HTTP. Each version of the application can encode it differently, or refuse it. */
+/** A call as it arrives over HTTP. All schemas that accept it give it the same bytes, apart from trailing zeros. */
 final class JsonCall {
     private final String functionName;
     private final List<String> requestIdTexts;
@@ -36,38 +38,17 @@ final class JsonCall {
         return functionName;
     }
 
-    /** Returns the function if HTTP clients may call it, and otherwise throws UNKNOWN_FUNCTION. */
-    TransactionFunction<?, ?> getFunction(Catalog catalog) {
-        TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
-        if (function == null || !isCallable(function)) {
+    /** Throws HotshardException unless the running version of catalog lets HTTP clients make the call. */
+    EncodedCall encodeCall(Catalog catalog) {
+        FunctionSignature signature = catalog.findSignature(functionName);
+        TransactionFunction<?, ?> function = signature == null ? null : signature.function();
+        if (signature == null || function == null || function.isInternal() || function.isBulk()) {
             throw new HotshardException(
                     ErrorCode.UNKNOWN_FUNCTION,
                     Outcome.NOT_APPLIED,
-                    "there is no function named '" + getFunctionName() + "'");
+                    "there is no function named '" + functionName + "'");
         }
-        return function;
-    }
-
-    /**
-     * The arguments' constructor and home selector are application code, and run here on a shard's thread. Parsing
-     * precedes the execution, so that it counts toward none of its limits.
-     */
-    EncodedCall encodeCall(Catalog catalog) {
-        TransactionFunction<?, ?> function = getFunction(catalog);
-        ParsedRecord arguments;
-        try {
-            arguments = RecordJson.parseComponents(function.getArgumentType(), argumentsJson);
-        } catch (RuntimeException | Error failure) {
-            throw ArgumentRunner.describeFailure(FunctionMonitor.NONE, function, failure);
-        }
-        catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
-        try {
-            return encodeArguments(function, arguments, catalog.getMonitor());
-        } catch (RuntimeException | Error failure) {
-            throw ArgumentRunner.describeFailure(catalog.getMonitor(), function, failure);
-        } finally {
-            catalog.getMonitor().endExecution();
-        }
+        return encodeVersion(signature, signature.versions().getFirst(), function.getPriority());
     }
 
     boolean isAcceptedBy(Catalog catalog) {
@@ -79,42 +60,22 @@ final class JsonCall {
         }
     }
 
-    /** Returns whether catalog has the function, and may not run its constructor. */
-    boolean isQuarantinedIn(Catalog catalog) {
-        TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
-        if (function == null) {
-            return false;
-        }
-        try {
-            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
-            return false;
-        } catch (FunctionRefusedException _) {
-            return true;
-        } finally {
-            catalog.getMonitor().endExecution();
-        }
-    }
-
-    /** Returns null if catalog has no such write, or refuses the arguments. */
+    /** Returns a call that only asks for the stored result, or null if no schema of catalog's history accepts this write. */
     @Nullable
-    EncodedCall tryEncodeWrite(Catalog catalog) {
-        TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
-        if (function == null || !isCallable(function) || function.isReadOnly()) {
+    EncodedCall tryEncodeLookup(Catalog catalog) {
+        FunctionSignature signature = catalog.findSignature(functionName);
+        TransactionFunction<?, ?> function = catalog.findFunction(functionName);
+        if (signature == null || signature.readOnly() || (function != null && function.isBulk())) {
             return null;
         }
-        ParsedRecord arguments;
-        try {
-            arguments = RecordJson.parseComponents(function.getArgumentType(), argumentsJson);
-        } catch (RuntimeException | Error failure) {
-            ArgumentRunner.requireRefusal(FunctionMonitor.NONE, function, failure);
-            return null;
+        for (FunctionSignature.Version version : signature.versions()) {
+            try {
+                return encodeVersion(signature, version, Priority.NORMAL).withFlags(CallFlags.LOOKUP);
+            } catch (HotshardException _) {
+                // This version cannot have executed the request.
+            }
         }
-        return ArgumentRunner.tryRun(
-                catalog,
-                function,
-                () -> encodeArguments(function, arguments, catalog.getMonitor()),
-                FunctionMonitor::endExecution,
-                true);
+        return null;
     }
 
     /** Returns null for a read. */
@@ -123,7 +84,7 @@ final class JsonCall {
         return requestId;
     }
 
-    RequestId parseRequestId() {
+    private RequestId parseRequestId() {
         if (requestIdTexts.size() != 1) {
             throw new HotshardException(
                     ErrorCode.INVALID_REQUEST_ID,
@@ -144,17 +105,20 @@ final class JsonCall {
                 + " partition=" + (homeKind == null ? "unknown" : homeKind.formatPartition(partitionHash));
     }
 
-    private static boolean isCallable(TransactionFunction<?, ?> function) {
-        return !function.isInternal() && !function.isBulk();
-    }
-
-    private <A extends Record> EncodedCall encodeArguments(
-            TransactionFunction<A, ?> function, ParsedRecord arguments, FunctionMonitor monitor) {
-        // A constructor without a loop passes no check of its own, so a long list would count as a blocked call.
-        EncodedCall call = EncodedCall.encodeCall(
-                function, arguments.constructRecord(function.getArgumentType(), monitor::recordStep));
-        homeKind = function.getHomeKind();
-        partitionHash = call.getPartitionHash();
-        return call;
+    private EncodedCall encodeVersion(
+            FunctionSignature signature, FunctionSignature.Version version, Priority priority) {
+        RequestId id = signature.readOnly() ? null : parseRequestId();
+        byte[] arguments = RecordJson.transcodeRecord(version.arguments(), argumentsJson);
+        if (!signature.hasComputedHome()) {
+            homeKind = signature.homeKind();
+            partitionHash = signature.hashDeclaredHome(new ByteReader(arguments));
+        } else if (id != null) {
+            partitionHash = HomeRedirect.hashRecordPartition(signature.id(), id.highBits(), id.lowBits());
+        } else {
+            // Any shard can compute the home of a read.
+            partitionHash = ThreadLocalRandom.current().nextLong();
+        }
+        return new EncodedCall(
+                signature.id(), priority, signature.readOnly(), partitionHash, arguments, CallFlags.TRANSCODED);
     }
 }

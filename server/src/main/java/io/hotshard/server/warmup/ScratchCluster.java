@@ -13,7 +13,7 @@ import io.hotshard.server.config.PrivateFiles;
 import io.hotshard.server.config.ScratchAddresses;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
-import io.hotshard.server.http.FrontEndCatalogs;
+import io.hotshard.server.http.FrontEndSchemas;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
@@ -151,7 +151,7 @@ final class ScratchCluster implements AutoCloseable {
         HttpRouter router =
                 new HttpRouter(config.getIdentity(), credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(
-                        () -> new FrontEndCatalogs(catalog),
+                        () -> new FrontEndSchemas(catalog),
                         forwardingClients::getCurrentLoopClient,
                         node::getLeaderCallsPerSecond,
                         node.getHttpCallMonitor())

@@ -19,13 +19,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
-/**
- * A deploy removes a constructor that limits amount to 100. The cluster then receives the same bytes in both tests, which
- * require different responses. See journal/bugs/requests/retry-conflicts-between-clients.md.
- */
+/** A deploy removes a constructor that limits amount to 100. The replaced constructor no longer defines equal arguments. */
 final class ReusedIdAcrossClientsTest {
     record LimitedPayment(long amount) {
         LimitedPayment {
@@ -51,23 +46,19 @@ final class ReusedIdAcrossClientsTest {
     @TempDir
     private Path directory;
 
+    /** The cluster receives the same bytes as in the next test. */
     @Test
-    void repeatsResultOfReplacedVersionsJavaClient() throws IOException {
-        assertEquals(FIRST_RESPONSE, postAfterJavaCall(LimitedPayment.class, new LimitedPayment(500), 500));
+    void refusesRawRetryOfArgumentsThatOnlyTheClientHasLimited() throws IOException {
+        assertConflictAfterJavaCall(LimitedPayment.class, new LimitedPayment(500));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it equals the retry of a request that the replaced version's Java client has sent",
-            withExceptions = AssertionFailedError.class)
     void refusesIdThatCurrentJavaClientUsedWithOtherAmount() throws IOException {
-        String response = postAfterJavaCall(Payment.class, new Payment(100), 500);
-
-        assertTrue(response.contains(ErrorCode.REQUEST_ID_CONFLICT.name()), response);
+        assertConflictAfterJavaCall(Payment.class, new Payment(100));
     }
 
-    /** Sends javaPayment after the deploy, and returns the response to httpAmount with the same request ID. */
-    private <A extends Record> String postAfterJavaCall(Class<A> argumentType, A javaPayment, long httpAmount)
+    /** Sends javaPayment after the deploy, and then two amounts over HTTP with the same request ID. */
+    private <A extends Record> void assertConflictAfterJavaCall(Class<A> argumentType, A javaPayment)
             throws IOException {
         TransactionFunction<A, Receipt> function = TransactionFunction.define("pay", argumentType, Receipt.class)
                 .homeIn(PartitionKind.define("counter"), _ -> 1)
@@ -80,13 +71,19 @@ final class ReusedIdAcrossClientsTest {
             try (HotshardClient client = cluster.connectClient()) {
                 client.call(function, javaPayment, requestId).getValue();
             }
-            return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
-                    .sendPost(
-                            cluster.file.getNode(0),
-                            "/v1/functions/pay",
-                            Map.of("Idempotency-Key", requestId.toString()),
-                            "{\"amount\": " + httpAmount + "}")
-                    .getText();
+            String response = postAmount(cluster, requestId, 500);
+            assertTrue(response.contains(ErrorCode.REQUEST_ID_CONFLICT.name()), response);
+            assertEquals(FIRST_RESPONSE, postAmount(cluster, requestId, 100));
         }
+    }
+
+    private static String postAmount(TestCluster cluster, RequestId requestId, long httpAmount) throws IOException {
+        return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                .sendPost(
+                        cluster.file.getNode(0),
+                        "/v1/functions/pay",
+                        Map.of("Idempotency-Key", requestId.toString()),
+                        "{\"amount\": " + httpAmount + "}")
+                .getText();
     }
 }

@@ -5,13 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.Catalog;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.ticketing.TicketingApplication;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +96,52 @@ final class SchemaComparisonTest {
     void refusesChangeAndNamesIt(String oldCode, String newCode, String expectedText) throws IOException {
         Schema candidate = describeJar(BASE.replaceCode(oldCode, newCode));
         assertProblem(expectedText, SchemaComparison.findProblems(List.of(base), base, candidate, true));
+    }
+
+    /** A cast to ToLongFunction gives the bytecode of a jar that was compiled against a released API. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Increment::otherId                    |                                                       | to argument otherId
+            arguments -> 1                        |                                                       | to constant 1
+            arguments -> (int) arguments.homeId() |                                                       | to computed
+            Increment::homeId                     | homeId = Math.abs(homeId);                            | to computed
+            arguments -> arguments.homeId()       | otherId = Math.abs(otherId);                          |
+            Increment::homeId                     | if (homeId < 0) throw new IllegalArgumentException(); |
+            """)
+    void refusesOnlyChangedHomes(String selector, String constructorBody, String expectedText) throws IOException {
+        for (String cast : List.of("", "(java.util.function.ToLongFunction<Increment>) ")) {
+            Schema candidate = describeJar(BASE.replaceCode("Increment::homeId", cast + selector)
+                    .replaceCode(
+                            "/*arguments*/) {}",
+                            ") { public Increment { " + Objects.toString(constructorBody, "") + " } }"));
+
+            List<String> problems = SchemaComparison.findProblems(List.of(base), base, candidate, true);
+
+            if (expectedText == null) {
+                assertEquals(List.of(), problems);
+            } else {
+                assertProblem("function increment changes from argument homeId " + expectedText, problems);
+                assertProblem(
+                        "to argument homeId", SchemaComparison.findProblems(List.of(candidate), candidate, base, true));
+            }
+        }
+    }
+
+    @Test
+    void acceptsRollbackToSchemaThatWasStoredWithoutHomes() {
+        assertEquals(
+                List.of(), SchemaComparison.findProblems(List.of(base.removeHomes(), extended), extended, base, false));
+    }
+
+    @Test
+    void declaresEveryHomeOfTicketingExceptForBulkLoads() {
+        Catalog ticketing = new Catalog(new TicketingApplication());
+        ticketing.getFunctions().stream()
+                .filter(function -> !function.isInternal())
+                .forEach(function -> assertEquals(
+                        function.isBulk(),
+                        ticketing.findSignature(function.getId()).hasComputedHome(),
+                        function.getName()));
     }
 
     private static void assertProblem(String expectedText, List<String> problems) {

@@ -7,15 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
-import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.HotshardException;
-import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.OpaqueId;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
@@ -38,8 +37,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,21 +49,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     private static final String REQUEST_ID = "01890a5d-ac96-774b-bcce-b302099a8057";
     private static final String ARGUMENTS = "{\"fanId\": \"7\", \"amountCents\": 5}";
 
-    private static final long FAILING_AMOUNT_CENTS = 666;
-
-    public record Payment(long fanId, long amountCents, int @Nullable [] seats) {
-        public Payment {
-            if (amountCents <= 0) {
-                throw new InvalidArgumentException("amountCents=" + amountCents + " is not positive");
-            }
-            if (amountCents == FAILING_AMOUNT_CENTS) {
-                throw new ArithmeticException("constructor failed");
-            }
-            if (amountCents == FAILING_AMOUNT_CENTS + 1) {
-                throw new OutOfMemoryError("other calls have filled the heap");
-            }
-        }
-    }
+    public record Payment(long fanId, long amountCents, int @Nullable [] seats) {}
 
     public record Receipt(@OpaqueId long orderId, long totalCents) {}
 
@@ -76,7 +59,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
 
     private final HttpPeer peer = new HttpPeer();
     private final List<RequestId> calledRequestIds = new ArrayList<>();
-    private final List<Long> maxCatalogVersions = new ArrayList<>();
+
     private CallException scriptedError;
     /** If set, the next call's result waits for it. */
     private CompletableFuture<Void> delay;
@@ -84,7 +67,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @BeforeEach
     void addRoutes() {
         Catalog catalog = new Catalog(this);
-        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), this, () -> 137_000, new HttpCallMonitor())
+        new FunctionRoutes(() -> new FrontEndSchemas(catalog), this, () -> 137_000, new HttpCallMonitor())
                 .addTo(peer.router);
     }
 
@@ -111,7 +94,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         call.writeAttempt(writer, 0, requestId);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
-        maxCatalogVersions.add(frame.getMaxCatalogVersion());
+
         CompletableFuture<Void> start = delay == null ? completedFuture(null) : delay;
         delay = null;
         return scriptedError == null
@@ -136,35 +119,28 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         assertEquals(List.of(RequestId.parse(REQUEST_ID)), calledRequestIds);
     }
 
-    /** The staged version can select another home, where a later front end executes the request too. */
-    @ParameterizedTest
-    @CsvSource({"false, 2", "true, 1"})
-    void permitsTheStagedVersionOnlyIfItHasEncodedTheCall(boolean isQuarantined, long expectedVersion) {
-        FunctionMonitor monitor = new FunctionMonitor() {
-            @Override
-            public void beginExecution(TransactionFunction<?, ?> function, Phase phase) {
-                if (isQuarantined) {
-                    throw new FunctionRefusedException(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED, "quarantined");
-                }
+    @Test
+    void runsNoApplicationCode() {
+        record Unconstructible(long id) {
+            Unconstructible {
+                fail("the constructor has run");
             }
-        };
-        FrontEndCatalogs catalogs = new FrontEndCatalogs(
-                new Catalog(this, 1, FunctionMonitor.NONE),
-                new Catalog(this, 2, monitor),
-                new FrontEndCatalogs.OtherVersions() {},
-                () -> completedFuture(null));
-        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
+        }
+        record Functions(List<Table<?>> getTables, List<TransactionFunction<?, ?>> getFunctions)
+                implements Application {}
+        TransactionFunction<?, ?> function = TransactionFunction.define("run", Unconstructible.class, Receipt.class)
+                .homeIn(PartitionKind.define("fan"), Unconstructible::id)
+                .writes((_, _) -> fail("the function has run"));
+        JsonCall call = new JsonCall("run", List.of(REQUEST_ID), "{\"id\": 7}".getBytes(StandardCharsets.UTF_8));
 
-        new ForwardedWrite(call, call.parseRequestId(), catalogs, this, new ResponseDeadline(System.nanoTime()))
-                .fetchResult()
-                .join();
+        EncodedCall encodedCall = call.encodeCall(new Catalog(new Functions(List.of(), List.of(function))));
 
-        assertEquals(List.of(expectedVersion), maxCatalogVersions);
+        assertEquals(function.getHomeKind().hashPartition(7), encodedCall.getPartitionHash());
     }
 
     @Test
     void refusesNoFunctionOfTheStagedVersionForGood() {
-        FrontEndCatalogs catalogs = new FrontEndCatalogs(
+        FrontEndSchemas catalogs = new FrontEndSchemas(
                 new Catalog(new Application() {
                     @Override
                     public List<Table<?>> getTables() {
@@ -176,49 +152,13 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
                         return List.of(defineFunction("other").reads((_, _) -> Result.reject(Rejection.SOLD_OUT)));
                     }
                 }),
-                new Catalog(this),
-                new FrontEndCatalogs.OtherVersions() {},
+                new Catalog(this, 1, FunctionMonitor.NONE),
                 () -> completedFuture(null));
         JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
-        CompletableFuture<byte[]> result = new ForwardedWrite(
-                        call, call.parseRequestId(), catalogs, this, new ResponseDeadline(System.nanoTime()))
-                .fetchResult();
+        CompletableFuture<byte[]> result = JsonCallForwarder.fetchResult(call, catalogs, this);
 
         Throwable failure = assertThrows(ExecutionException.class, result::get).getCause();
         assertEquals(ErrorCode.UNAVAILABLE, ((HotshardException) failure).getErrorCode());
-    }
-
-    @Test
-    void limitsAllStepsOfWriteAfterDeployToOneTimeout() {
-        CompletableFuture<Void> versionsLoaded = new CompletableFuture<>();
-        Catalog catalog = new Catalog(this);
-        FrontEndCatalogs catalogs = new FrontEndCatalogs(
-                catalog,
-                catalog,
-                new FrontEndCatalogs.OtherVersions() {
-                    @Override
-                    public long getLastIdMs() {
-                        return Long.MAX_VALUE;
-                    }
-
-                    @Override
-                    public CompletableFuture<Void> visitCatalogs(long idTimestampMs, Consumer<Catalog> visitor) {
-                        return versionsLoaded;
-                    }
-                },
-                () -> CompletableFuture.completedFuture(null));
-        ResponseDeadline deadline = new ResponseDeadline(
-                System.nanoTime() - Duration.ofMillis(9_900).toNanos());
-        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
-        CompletableFuture<byte[]> result =
-                new ForwardedWrite(call, call.parseRequestId(), catalogs, this, deadline).fetchResult();
-
-        Throwable failure = assertThrows(ExecutionException.class, () -> result.get(30, TimeUnit.SECONDS));
-        HotshardException error = (HotshardException) failure.getCause();
-        assertEquals(ErrorCode.TIMEOUT, error.getErrorCode());
-        assertEquals(Outcome.UNKNOWN, error.getOutcome());
-        versionsLoaded.complete(null);
-        assertEquals(List.of(), calledRequestIds);
     }
 
     @Test
@@ -234,10 +174,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
             ''                                                | empty
             []                                                | must be an object
             {"fanId": 1}                                      | amountCents is required
-            {"fanId": 1, "amountCents": -5}                   | amountCents=-5
             {"fanId": 1, "amountCents": 9223372036854775808}  | amountCents must be
-            {"fanId": 1, "amountCents": 666}                  | constructor failed
-            {"fanId": -9223372036854775808, "amountCents": 1} | ArithmeticException
             {"fanId": 1, "amountCents": 1.5}                  | amountCents must be
             {"fanId": 1, "amountCents": 1, "seat": 1}         | seat is an unknown field
             {"fanId": 1, "amountCents": 1, "seats": [1, "x"]} | seats[1]
@@ -252,12 +189,6 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @ValueSource(strings = {"", "\"", "abc", "01890a5d-ac96-474b-bcce-b302099a8057"})
     void refusesInvalidRequestId(String headerValue) throws IOException {
         assertRefusal(400, ErrorCode.INVALID_REQUEST_ID, postFunction("pay", ARGUMENTS, headerValue));
-    }
-
-    @Test
-    void reportsOverloadIfConstructorRunsOutOfMemory() throws IOException {
-        assertRefusal(
-                429, ErrorCode.OVERLOADED, postFunction("pay", "{\"fanId\": 1, \"amountCents\": 667}", REQUEST_ID));
     }
 
     @Test

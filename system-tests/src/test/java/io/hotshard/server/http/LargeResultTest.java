@@ -65,7 +65,7 @@ final class LargeResultTest implements Application {
             }
             return 0;
         };
-        FrontEndCatalogs catalogs = new FrontEndCatalogs(new Catalog(this));
+        FrontEndSchemas catalogs = new FrontEndSchemas(new Catalog(this));
         HttpRouter router = new HttpPeer().router;
         new FunctionRoutes(() -> catalogs, caller, loadSupplier, new HttpCallMonitor()).addTo(router);
         for (int index = 0; index < CONNECTION_COUNT; index++) {

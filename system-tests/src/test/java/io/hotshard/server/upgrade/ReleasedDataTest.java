@@ -173,7 +173,12 @@ class ReleasedDataTest {
                 assertEquals(call.response(), sendCall(call));
                 ObjectNode arguments = call.arguments().deepCopy();
                 arguments.put("home", arguments.get("home").asText().equals("SENDER") ? "RECIPIENT" : "SENDER");
-                JsonNode response = sendCall(new Call(call.function(), call.requestId(), arguments, null));
+                Call changedCall = new Call(call.function(), call.requestId(), arguments, null);
+                assertEquals(call.response(), sendCall(changedCall));
+                arguments.remove("home");
+                assertEquals(call.response(), sendCall(changedCall));
+                arguments.put("amountCents", arguments.get("amountCents").asLong() + 1);
+                JsonNode response = sendCall(changedCall);
                 assertEquals("REQUEST_ID_CONFLICT", response.path("error").asText(), response::toString);
                 assertEquals(expectedWallet, sendCall(read), call::toString);
             }

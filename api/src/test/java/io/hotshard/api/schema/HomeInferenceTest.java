@@ -1,0 +1,157 @@
+package io.hotshard.api.schema;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Empty;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.PartitionSelector;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The inferred rules decide where results are stored, so no expected value here may change. */
+final class HomeInferenceTest {
+    interface Owned {
+        long ownerId();
+    }
+
+    record Account(String name, int number) {}
+
+    record Order(
+            @Nullable Long couponId,
+            List<@Nullable List<Account>> groups,
+            long[] bitmap,
+            int[] seats,
+            double weight,
+            Account account,
+            Long boxedId,
+            long ownerId)
+            implements Owned {
+        Order {
+            if (ownerId == 0) {
+                throw new IllegalArgumentException("ownerId=0");
+            }
+        }
+
+        long getAccountNumber() {
+            return account.number();
+        }
+    }
+
+    record Normalized(long id, int count, long keptId) {
+        Normalized {
+            id = Math.abs(id);
+            count++;
+        }
+    }
+
+    record Explicit(long firstId, long secondId, long conditionalId, long keptId) {
+        Explicit(long firstId, long secondId, long conditionalId, long keptId) {
+            this.firstId = secondId;
+            this.secondId = firstId;
+            this.conditionalId = conditionalId < 0 ? 0 : conditionalId;
+            this.keptId = keptId;
+        }
+    }
+
+    record Overridden(long id) {
+        @Override
+        public long id() {
+            return id + 1;
+        }
+    }
+
+    private static final Order ORDER = new Order(
+            300L,
+            Arrays.asList(null, List.of(new Account("é", 1))),
+            new long[] {-1},
+            new int[] {500, -2},
+            1.5,
+            new Account("main", -70_000),
+            Long.MIN_VALUE,
+            1L << 40);
+
+    @Test
+    void readsDeclaredHomeFromEncodedArguments() {
+        assertDeclared("argument ownerId", Order::ownerId);
+        assertDeclared("argument ownerId", Owned::ownerId);
+        assertDeclared("argument ownerId", order -> order.ownerId);
+        assertDeclared("argument boxedId", Order::boxedId);
+        assertDeclared("argument boxedId", order -> order.boxedId());
+        assertDeclared("argument account.number", Order::getAccountNumber);
+        assertDeclared("argument account.number", order -> {
+            Account account = order.account();
+            return account.number();
+        });
+        assertDeclared("constant 1", order -> 1);
+        assertDeclared("constant -5000000000", order -> -5_000_000_000L);
+    }
+
+    @Test
+    void treatsArithmeticBranchesAndCapturedValuesAsComputed() {
+        long capturedId = ORDER.ownerId();
+        assertComputed(Order.class, order -> order.ownerId() % 7);
+        assertComputed(Order.class, order -> (int) order.ownerId());
+        assertComputed(Order.class, order -> order.boxedId().intValue());
+        assertComputed(Order.class, order -> Math.negateExact(order.ownerId()));
+        assertComputed(Order.class, order -> order.weight() > 0 ? order.ownerId() : 0);
+        assertComputed(Order.class, order -> order.account().name().hashCode());
+        assertComputed(Order.class, order -> order.account().hashCode());
+        assertComputed(Order.class, order -> order.seats()[0]);
+        assertComputed(Order.class, Order::couponId);
+        assertComputed(Order.class, order -> capturedId);
+    }
+
+    @Test
+    void treatsComponentThatTheRecordChangesAsComputed() {
+        assertComputed(Normalized.class, Normalized::id);
+        assertComputed(Normalized.class, Normalized::count);
+        assertComputed(Explicit.class, Explicit::firstId);
+        assertComputed(Explicit.class, Explicit::conditionalId);
+        assertComputed(Overridden.class, Overridden::id);
+        assertEquals("argument keptId", inferHome(Normalized.class, Normalized::keptId));
+        assertEquals("argument keptId", inferHome(Explicit.class, Explicit::keptId));
+    }
+
+    @Test
+    void findsConstructorsThatCanChangeValues() {
+        assertFalse(ConstructorAnalysis.mayChangeValues(Account.class));
+        assertTrue(ConstructorAnalysis.mayChangeValues(Normalized.class));
+        assertTrue(ConstructorAnalysis.mayChangeValues(Order.class));
+    }
+
+    private static void assertDeclared(String expectedHome, PartitionSelector<Order> selector) {
+        TransactionFunction<Order, Empty> function = defineFunction(Order.class, selector);
+        FunctionSignature signature = FunctionSignature.mergeDeclarations(
+                function,
+                Schema.describeDeclarations(List.of(), List.of(function), null).functions());
+        ByteWriter arguments = new ByteWriter();
+        function.getArgumentCodec().encode(ORDER, arguments);
+
+        assertEquals(expectedHome, signature.home().toString());
+        assertEquals(
+                function.hashHomePartition(ORDER), signature.hashDeclaredHome(new ByteReader(arguments.toByteArray())));
+    }
+
+    private static <A extends Record> void assertComputed(Class<A> argumentType, PartitionSelector<A> selector) {
+        assertEquals("computed", inferHome(argumentType, selector));
+    }
+
+    private static <A extends Record> String inferHome(Class<A> argumentType, PartitionSelector<A> selector) {
+        return HomeInference.inferHome(defineFunction(argumentType, selector)).toString();
+    }
+
+    private static <A extends Record> TransactionFunction<A, Empty> defineFunction(
+            Class<A> argumentType, PartitionSelector<A> selector) {
+        return TransactionFunction.define("run", argumentType, Empty.class)
+                .homeIn(PartitionKind.define("owner"), selector)
+                .writes((context, arguments) -> Result.ok());
+    }
+}

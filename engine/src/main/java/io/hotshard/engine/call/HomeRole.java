@@ -1,0 +1,13 @@
+package io.hotshard.engine.call;
+
+import io.hotshard.protocol.HomeRedirect;
+
+/** What the partition at which a client's call has arrived is to its request. See {@link HomeRedirect}. */
+public enum HomeRole {
+    /** The request visits no other partition. */
+    HOME,
+    /** The request's result here is its home record, or a refusal that makes one unnecessary. */
+    RECORD_PARTITION,
+    /** The call executes here, even if the running version computes another home. */
+    RECORDED_HOME
+}

@@ -1,0 +1,64 @@
+package io.hotshard.engine.legacy;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.HomeRole;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The calls that wait for {@link LegacyResults#findResult}. */
+public final class LegacyLookups {
+    private static final int MAX_WAITING_BYTES = 2 * 1024 * 1024;
+
+    /** reply is empty if the call may execute. */
+    public record Completion(ClientCall call, byte[] reply) {}
+
+    /** Other threads add to it. The leader's timer polls it, so they need not wake the leader. */
+    private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
+
+    private int waitingBytes;
+
+    /** Returns whether a legacy version can have admitted call's request ID. */
+    public static boolean hasLegacyId(ClientCall call) {
+        return RequestId.getTimestampMs(call.requestIdHigh)
+                <= call.catalog.getLegacyResults().getLastIdMs();
+    }
+
+    /** Returns whether call, whose partition has no result, must wait for a lookup. A home record follows a lookup. */
+    public static boolean mayHaveOtherHome(ClientCall call) {
+        return hasLegacyId(call)
+                && call.signature != null
+                && call.homeRole != HomeRole.RECORDED_HOME
+                && call.catalog
+                        .getLegacyResults()
+                        .mayHaveOtherHome(call.signature, RequestId.getTimestampMs(call.requestIdHigh));
+    }
+
+    public boolean hasCapacity() {
+        return waitingBytes < MAX_WAITING_BYTES;
+    }
+
+    /** The completion has defaultReply if there is no legacy result. */
+    public void addCall(ClientCall call, byte[] defaultReply) {
+        waitingBytes += call.getParkedBytes();
+        call.catalog
+                .getLegacyResults()
+                .findResult(
+                        call.catalog,
+                        call.getFunctionId(),
+                        new RequestId(call.requestIdHigh, call.requestIdLow),
+                        call.copyArguments(),
+                        reply -> completions.add(new Completion(call, reply.length > 0 ? reply : defaultReply)));
+    }
+
+    public boolean hasCompletions() {
+        return waitingBytes > 0 && !completions.isEmpty();
+    }
+
+    public Completion takeCompletion() {
+        Completion completion = completions.remove();
+        waitingBytes -= completion.call().getParkedBytes();
+        return completion;
+    }
+}

@@ -1,0 +1,42 @@
+package io.hotshard.engine.request;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.EffectRouter;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.protocol.HomeRedirect;
+
+/**
+ * Passes on the effects of a backup, and adds the home record of each result that has one. The record commits first, but
+ * on another shard, whose copy can end earlier. A record that the backup does have arrives twice, with the same home.
+ */
+public final class HomeRecordRestorer implements EffectRouter {
+    private final EffectRouter target;
+    private final StoredResult stored = new StoredResult();
+    private final ByteWriter homeRecord = new ByteWriter();
+
+    public HomeRecordRestorer(EffectRouter target) {
+        this.target = target;
+    }
+
+    @Override
+    public EffectSink selectSink(long partitionHash, int tableId) {
+        return target;
+    }
+
+    @Override
+    public void addResult(
+            long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+        target.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+        stored.readHeader(result, offset, length);
+        if (stored.getHomeRecordFunctionId().isEmpty()) {
+            return;
+        }
+        homeRecord.clear();
+        stored.copyFingerprints(homeRecord);
+        homeRecord.writeBytes(new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, partitionHash).encodeReply());
+        long recordPartitionHash = HomeRedirect.hashRecordPartition(
+                stored.getHomeRecordFunctionId().getAsInt(), requestIdHigh, requestIdLow);
+        target.addResult(
+                recordPartitionHash, requestIdHigh, requestIdLow, homeRecord.getArray(), 0, homeRecord.getLength());
+    }
+}

@@ -1,0 +1,87 @@
+package io.hotshard.engine.request;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.Fingerprinter;
+import java.util.OptionalInt;
+
+/**
+ * Writes and reads the header of a request's stored result. The reader is reusable.
+ *
+ * <pre>
+ * epoch:1 fingerprint:8 [CONSTRUCTED_TAG:1 fingerprint:8] [HOME_RECORD_TAG:1 functionId:4] reply
+ * </pre>
+ *
+ * The first fingerprint is of the arguments as they were sent, and the second of those that the constructor made of them.
+ * functionId is present if a home record points to the result. No reply starts with a tag. Layouts 1 to 3 wrote no tags,
+ * and layouts 1 and 2 only the low 4 bytes of the fingerprint.
+ */
+final class StoredResult {
+    private static final int CONSTRUCTED_TAG = 0x40;
+    private static final int HOME_RECORD_TAG = 0x41;
+    private static final int NARROW_HEADER_BYTES = 1 + Integer.BYTES;
+    private static final int UNTAGGED_HEADER_BYTES = 1 + Long.BYTES;
+
+    private final ByteReader reader = new ByteReader();
+    private long fingerprintMask;
+    private boolean hasTags;
+    private long sentFingerprint;
+    private long constructedFingerprint;
+    private OptionalInt homeRecordFunctionId = OptionalInt.empty();
+
+    /** alwaysTags distinguishes the result from a legacy one, even if both fingerprints are equal. */
+    static void writeFingerprints(
+            ByteWriter result, byte epoch, long sentFingerprint, long constructedFingerprint, boolean alwaysTags) {
+        result.writeByte(epoch);
+        result.writeLong(sentFingerprint);
+        if (alwaysTags || constructedFingerprint != sentFingerprint) {
+            result.writeByte(CONSTRUCTED_TAG);
+            result.writeLong(constructedFingerprint);
+        }
+    }
+
+    static void writeHomeRecordTag(ByteWriter result, int functionId) {
+        result.writeByte(HOME_RECORD_TAG);
+        result.writeInt(functionId);
+    }
+
+    void readHeader(byte[] result, int offset, int length) {
+        reader.wrap(result, offset + 1, length - 1);
+        boolean isWide = ((long) result[offset + NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
+        fingerprintMask = isWide ? -1 : Integer.toUnsignedLong(-1);
+        sentFingerprint = isWide ? reader.readLong() : reader.readInt();
+        constructedFingerprint = tryReadTag(CONSTRUCTED_TAG) ? reader.readLong() : sentFingerprint;
+        homeRecordFunctionId = tryReadTag(HOME_RECORD_TAG) ? OptionalInt.of(reader.readInt()) : OptionalInt.empty();
+        hasTags = reader.getPosition() - offset > UNTAGGED_HEADER_BYTES;
+    }
+
+    int getReplyOffset() {
+        return reader.getPosition();
+    }
+
+    boolean hasFingerprint(long fingerprint) {
+        return ((fingerprint ^ sentFingerprint) & fingerprintMask) == 0
+                || ((fingerprint ^ constructedFingerprint) & fingerprintMask) == 0;
+    }
+
+    boolean mayBeLegacy() {
+        return !hasTags;
+    }
+
+    OptionalInt getHomeRecordFunctionId() {
+        return homeRecordFunctionId;
+    }
+
+    /** Starts another result of the same request. */
+    void copyFingerprints(ByteWriter result) {
+        writeFingerprints(result, (byte) 0, sentFingerprint, constructedFingerprint, false);
+    }
+
+    private boolean tryReadTag(int tag) {
+        boolean isPresent = reader.getArray()[reader.getPosition()] == tag;
+        if (isPresent) {
+            reader.skipBytes(1);
+        }
+        return isPresent;
+    }
+}

@@ -1,0 +1,106 @@
+package io.hotshard.server.legacy;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionRefusedException;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.schema.ValueSchema;
+import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.TransientFailures;
+import io.hotshard.protocol.Fingerprinter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Collects the partitions and fingerprints under which legacy versions can have stored the result of one call. */
+final class LegacyIdentities {
+    final Set<Long> partitionHashes = new LinkedHashSet<>();
+    final Set<Long> fingerprints = new LinkedHashSet<>();
+
+    private final int functionId;
+    private final byte[] arguments;
+
+    LegacyIdentities(int functionId, byte[] arguments) {
+        this.functionId = functionId;
+        this.arguments = arguments;
+        addFingerprint(arguments);
+    }
+
+    /** Runs the code of version and of its previous revision. Throws HotshardException if that cannot tell now. */
+    void addVersion(Catalog version) {
+        TransactionFunction<?, ?> function = version.findFunction(functionId);
+        if (function == null) {
+            return;
+        }
+        Catalog revision = version.findPreviousRevision();
+        TransactionFunction<?, ?> previousFunction = revision == null ? null : revision.findFunction(functionId);
+        if (previousFunction == null) {
+            addIdentity(version.getMonitor(), function, arguments);
+            return;
+        }
+        for (byte[] variant : listVariants(previousFunction, function)) {
+            addIdentity(version.getMonitor(), function, variant);
+            addIdentity(version.getMonitor(), previousFunction, variant);
+        }
+    }
+
+    /** If successor has lost the last argument of function, an optional enum, a retry stands for each of its values. */
+    private List<byte[]> listVariants(TransactionFunction<?, ?> function, TransactionFunction<?, ?> successor) {
+        List<ValueSchema> components =
+                ValueSchema.describeRecord(function.getArgumentType()).children();
+        ValueSchema keptArguments = ValueSchema.describeRecord(successor.getArgumentType());
+        List<byte[]> variants = new ArrayList<>(List.of(arguments));
+        if (components.size() != keptArguments.children().size() + 1) {
+            return variants;
+        }
+        ByteReader reader = new ByteReader(arguments);
+        try {
+            keptArguments.skipValue(reader);
+        } catch (MalformedDataException _) {
+            return variants;
+        }
+        variants.add(Arrays.copyOf(arguments, reader.getPosition()));
+        for (int ordinal = 0; ordinal < components.getLast().constants().size(); ordinal++) {
+            ByteWriter variant = new ByteWriter();
+            variant.writeBytes(arguments, 0, reader.getPosition());
+            variant.writeBoolean(true);
+            variant.writeVarLong(ordinal);
+            variants.add(variant.toByteArray());
+        }
+        return variants;
+    }
+
+    /** A released front end ran the constructor before it encoded the arguments. */
+    private <A extends Record> void addIdentity(
+            FunctionMonitor monitor, TransactionFunction<A, ?> function, byte[] encoded) {
+        try {
+            monitor.beginExecution(function, Phase.ARGUMENTS);
+            A constructed = function.getArgumentCodec().decode(new ByteReader(encoded));
+            partitionHashes.add(function.hashHomePartition(constructed));
+            ByteWriter writer = new ByteWriter();
+            function.getArgumentCodec().encode(constructed, writer);
+            addFingerprint(writer.toByteArray());
+        } catch (Throwable failure) {
+            // Any other failure is a refusal of the arguments, so this version has not executed the request.
+            if (failure instanceof FunctionRefusedException || TransientFailures.isTransient(monitor, failure)) {
+                throw new HotshardException(
+                        ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, FunctionRunner.describeThrowable(failure));
+            }
+        } finally {
+            monitor.endExecution();
+        }
+    }
+
+    private void addFingerprint(byte[] encoded) {
+        fingerprints.add(new Fingerprinter().computeFingerprint(functionId, encoded, 0, encoded.length));
+    }
+}
