@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.RequestId;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
@@ -241,6 +242,9 @@ final class ApplicationChangeTest {
         cluster = new TestCluster(
                 directory.resolve("cluster"), nodeCount, Transport.LOOPBACK, Map.of(), ADDER.buildJar(directory));
         cluster.startAllNodes();
+        // Before the directory has stored the deployment, a node refuses a jar only after its start.
+        cluster.admin.waitForState(
+                state -> state.getSettings().stream().anyMatch(SettingRecord::applied), TestCluster.TIMEOUT);
     }
 
     private void restartNode(int nodeId) throws IOException {

@@ -142,7 +142,7 @@ final class ApplicationDistributionTest {
     }
 
     @Test
-    void storesConfiguredJarOnNodeThatIsEmptiedAfterDeploy() throws IOException {
+    void storesRunningJarOnNodeThatIsEmptiedAfterDeploy() throws IOException {
         createCluster(3).startAllNodes();
         Path secondJar = CounterJar.BASE.addFunction("other", "").buildJar(directory);
         new Deployer(cluster.file, _ -> {}).deployJar(Files.readAllBytes(secondJar), false);
@@ -152,8 +152,8 @@ final class ApplicationDistributionTest {
         cluster.startNode(2);
         waitForApplication(2, 1);
 
-        byte[] firstJar = Files.readAllBytes(cluster.getNodeDirectory(2).path().resolve("application.jar"));
-        assertArrayEquals(firstJar, openFiles(2).findPart(Blob.computeDigest(firstJar)));
+        byte[] runningJar = Files.readAllBytes(secondJar);
+        assertArrayEquals(runningJar, openFiles(2).findPart(Blob.computeDigest(runningJar)));
     }
 
     @ParameterizedTest
