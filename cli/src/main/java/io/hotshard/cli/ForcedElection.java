@@ -2,8 +2,8 @@ package io.hotshard.cli;
 
 import io.hotshard.cluster.AbandonedFiles;
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.replication.ReplicaStatus;
-import io.hotshard.replication.Survivor;
+import io.hotshard.cluster.recovery.ForcedElectionPlan;
+import io.hotshard.cluster.recovery.RecoveryStep;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -14,47 +14,19 @@ import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** What a recovery does to one shard without a leader, according to one survey. */
 final class ForcedElection {
     private final ShardSummary shard;
     private final ClusterSurvey survey;
-    private final SortedMap<Integer, ReplicaStatus> statusesByNodeId = new TreeMap<>();
+    private final ForcedElectionPlan plan;
     private final List<Integer> unusableNodeIds;
 
     ForcedElection(ShardSummary shard, ClusterSurvey survey) {
         this.shard = shard;
         this.survey = survey;
-        for (int nodeId : shard.selectNodeIds(ReplicaSummary::hasOpenState)) {
-            Objects.requireNonNull(survey.reportsByNodeId().get(nodeId))
-                    .findShard(shard.shardId())
-                    .ifPresent(status -> statusesByNodeId.put(nodeId, status.replica()));
-        }
-        unusableNodeIds = Survivor.selectUnusableNodeIds(statusesByNodeId);
-    }
-
-    /** Returns the nodes to force, in order. */
-    static List<Integer> selectForcedNodeIds(ShardSummary shard) {
-        List<Integer> runningNodeIds = shard.selectNodeIds(ReplicaSummary::hasOpenState);
-        if (!shard.hasMajority(ReplicaSummary::hasOpenState)) {
-            throw new ConfigurationException("shardId=" + shard.shardId() + " has running replicas on nodes "
-                    + runningNodeIds + "; start a majority of voterSets=" + shard.voterSets()
-                    + ", with an empty data directory where the disk is lost");
-        }
-        List<Survivor> survivors = shard.replicas().stream()
-                .filter(ReplicaSummary::hasOpenState)
-                .map(replica -> new Survivor(
-                        replica.nodeId(),
-                        replica.verified(),
-                        replica.state() == ReplicaState.REJOINING,
-                        replica.lastTerm(),
-                        replica.lastIndex()))
-                .toList();
-        return Survivor.selectForcedNodeIds(shard.voterSets(), survivors);
+        plan = new ForcedElectionPlan(survey.surveyReplicas(shard));
+        unusableNodeIds = plan.getUnusableNodeIds();
     }
 
     /** Throws ConfigurationException if a running node can have later transactions, or if no replica could lead. */
@@ -73,9 +45,15 @@ final class ForcedElection {
         }
         // A stopped replica could have the shard's only data.
         List<Integer> stoppedNodeIds = listStoppedNodeIds();
-        if (!hasUsableData() && !stoppedNodeIds.isEmpty()) {
+        if (!plan.hasUsableData() && !stoppedNodeIds.isEmpty()) {
             throw new ConfigurationException("nothing was changed, because no running replica of shardId="
                     + shard.shardId() + " has usable data; start nodes " + stoppedNodeIds
+                    + ", with an empty data directory where the disk is lost");
+        }
+        if (!plan.hasRunningMajority()) {
+            throw new ConfigurationException("shardId=" + shard.shardId() + " has running replicas on nodes "
+                    + shard.selectNodeIds(ReplicaSummary::hasOpenState) + "; start a majority of voterSets="
+                    + shard.voterSets()
                     + ", with an empty data directory where the disk is lost");
         }
     }
@@ -83,7 +61,7 @@ final class ForcedElection {
     String describeRisk() {
         StringBuilder text = new StringBuilder();
         List<Integer> trustedNodeIds =
-                selectForcedNodeIds(shard).stream().sorted().toList();
+                plan.selectForcedNodeIds().stream().sorted().toList();
         if (shard.shardId() == DirectoryShard.SHARD_ID) {
             return "The directory is " + shard.problem() + ". Recovery restores it from the nodes' cached copies.\n";
         }
@@ -99,7 +77,7 @@ final class ForcedElection {
                     + shard.shardId() + "/" + AbandonedFiles.NAME_PREFIX + "* until you delete them.\n");
         }
         text.append(describeStoppedNodes(trustedNodeIds));
-        if (!hasUsableData()) {
+        if (!plan.hasUsableData()) {
             text.append("No replica has data, so the shard resumes WITHOUT ANY ROWS, except those that a recent move"
                     + " brought: they return AS THEY WERE AT THAT MOVE, without the later transactions.\n");
         }
@@ -107,45 +85,16 @@ final class ForcedElection {
     }
 
     List<Integer> abandonUnusableReplicas(AdminClient admin) throws IOException {
-        for (int nodeId : unusableNodeIds) {
-            admin.abandonReplica(nodeId, shard.shardId());
+        for (RecoveryStep step : plan.listAbandonmentSteps()) {
+            admin.runRecoveryStep(step);
         }
         return unusableNodeIds;
     }
 
     void forceReplicas(AdminClient admin) throws IOException {
-        List<Integer> forcedNodeIds = selectForcedNodeIds(shard);
-        // A replica that an interrupted recovery has forced could complete a majority without the most recent log.
-        for (int nodeId : statusesByNodeId.keySet()) {
-            admin.cancelForcedVerification(nodeId, shard.shardId());
+        for (RecoveryStep step : plan.listElectionSteps()) {
+            admin.runRecoveryStep(step);
         }
-        for (int nodeId : forcedNodeIds) {
-            if (needsVoters(Objects.requireNonNull(statusesByNodeId.get(nodeId)))) {
-                admin.adoptVoters(nodeId, shard.shardId());
-            } else {
-                admin.forceVerification(nodeId, shard.shardId());
-            }
-        }
-    }
-
-    /** Returns whether replica must be able to stand among the directory's voters, and not among those of its log. */
-    private boolean needsVoters(ReplicaStatus replica) {
-        if (!hasUsableData()) {
-            return true;
-        }
-        return replica.lastIndex() > 0
-                && statusesByNodeId.values().stream()
-                        .filter(status -> status.membership().index() > 0)
-                        .noneMatch(status -> status.membership().listVoterSets().equals(shard.voterSets()));
-    }
-
-    private boolean hasUsableData() {
-        for (Map.Entry<Integer, ReplicaStatus> entry : statusesByNodeId.entrySet()) {
-            if (entry.getValue().lastIndex() > 0 && !unusableNodeIds.contains(entry.getKey())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private List<Integer> listStoppedNodeIds() {

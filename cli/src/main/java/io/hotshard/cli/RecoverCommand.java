@@ -14,6 +14,7 @@ import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.ClusterSurvey;
 import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.admin.RecoveryAdvice;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,9 +28,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(
-        name = "recover",
-        description = "Resumes shards that are unavailable or have lost history. Can lose acknowledged transactions.")
+@Command(name = "recover", description = "Resumes shards that are unavailable or have lost history.")
 final class RecoverCommand extends ClusterCommand {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
@@ -47,21 +46,44 @@ final class RecoverCommand extends ClusterCommand {
             description = "One shard that status names. Default: all that need it.")
     private @Nullable Integer shardId;
 
-    @Option(names = "--accept-data-loss", description = "Confirms the risk. Without this, nothing changes.")
+    @Option(
+            names = "--destroyed-nodes",
+            paramLabel = "ID",
+            split = ",",
+            description =
+                    "Declares that the data of these nodes is permanently lost, and resumes the shards that wait for them."
+                            + " Loses nothing if the other disks are intact.")
+    private @Nullable List<Integer> destroyedNodeIds;
+
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "Resumes shards although they can lose acknowledged transactions. Without this or --destroyed-nodes,"
+                            + " the command only prints that risk.")
     private boolean dataLossAccepted;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
+        if (destroyedNodeIds != null && dataLossAccepted) {
+            throw new ConfigurationException(
+                    "run the command with --destroyed-nodes first, and then with --accept-data-loss"
+                            + " if a shard has not resumed");
+        }
         AdminClient admin = new AdminClient(readClusterFile());
         ClusterSurvey survey = surveyOpenReplicas(admin);
         if (survey.status().shards().isEmpty()) {
             throw new IOException("no node gave its status: "
                     + survey.status().nodes().getFirst().error());
         }
+        if (destroyedNodeIds != null) {
+            return resumeWithoutNodes(admin, survey, destroyedNodeIds) ? SUCCESS : FAILURE;
+        }
+        RecoveryAdvice.describeCommand(survey.status().listAllShards(), survey.reportsByNodeId())
+                .ifPresent(advice -> getErrorOutput().println("Some " + advice + ", which accepts no data loss."));
         List<ShardSummary> shards =
                 shardId == null ? listShardsInNeed(survey) : List.of(getRecoverableShard(survey.status(), shardId));
         if (shards.isEmpty()) {
-            throw new ConfigurationException("no shard needs a recovery");
+            throw new ConfigurationException("no shard needs a recovery with --accept-data-loss");
         }
         if (!recoverShards(admin, survey, shards)) {
             return FAILURE;
@@ -86,6 +108,13 @@ final class RecoverCommand extends ClusterCommand {
                     .forEach(range -> getOutput().println(describeLostArrival(range)));
         }
         return SUCCESS;
+    }
+
+    private boolean resumeWithoutNodes(AdminClient admin, ClusterSurvey survey, List<Integer> nodeIds)
+            throws IOException, InterruptedException {
+        ShardSummary selectedShard = shardId == null ? null : getShard(survey.status(), shardId);
+        return new DestroyedNodesRecovery(admin, nodeIds, id -> selectedShard == null || id == selectedShard.shardId())
+                .resumeShards(survey, getOutput());
     }
 
     /** The clocks can give an epoch below that of a lost recovery. A second election passes the conflicts that this causes. */

@@ -5,9 +5,9 @@ import io.hotshard.replication.TransferAdmission;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.checkpoint.StoreSizes;
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.log.LogListing;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * journal/bugs/storage/log-fills-disk.md.
  */
 final class DiskMonitor implements TransferAdmission {
+    private record Measurement(LogListing listing, DiskSpace space) {}
+
     private static final long CLAIM_INTERVAL_NS = 5_000_000;
     private static final long MEASUREMENT_INTERVAL_NS = 200_000_000;
 
@@ -41,6 +43,7 @@ final class DiskMonitor implements TransferAdmission {
     private @Nullable String transferRefusal;
     private boolean measuring;
     private boolean filesRemoved;
+    private List<String> abandonedSuffixNames = List.of();
     private long measuredWrittenBytes;
     private long measuredLogBytes;
     private long nowNs;
@@ -112,15 +115,21 @@ final class DiskMonitor implements TransferAdmission {
         nextMeasurementNs = nowNs + MEASUREMENT_INTERVAL_NS;
         long appendedBytes = log.getAppendedBytes();
         long unwrittenLogBytes = log.getBytesAfter(log.getDurableIndex());
-        Disk.Task<Optional<DiskSpace>> measurement = files -> !SegmentedLog.hasSegmentFiles(files)
-                ? Optional.empty()
-                : Optional.of(budget.recordUsableBytes(Math.max(0, files.getUsableBytes() - unwrittenLogBytes)));
-        disk.submit(Disk.Queue.READ, measurement, measuredSpace -> {
+        Disk.Task<Measurement> task = files -> {
+            LogListing listing = LogListing.readFrom(files);
+            return new Measurement(
+                    listing,
+                    listing.hasSegments()
+                            ? budget.recordUsableBytes(Math.max(0, files.getUsableBytes() - unwrittenLogBytes))
+                            : NO_SPACE);
+        };
+        disk.submit(Disk.Queue.READ, task, measurement -> {
             measuring = false;
-            filesRemoved = measuredSpace.isEmpty();
+            filesRemoved = !measurement.listing().hasSegments();
+            abandonedSuffixNames = measurement.listing().abandonedSuffixNames();
             measuredLogBytes = appendedBytes;
             remainingExhaustedMeasurementCount = Math.max(0, remainingExhaustedMeasurementCount - 1);
-            updateState(measuredSpace.orElse(NO_SPACE));
+            updateState(measurement.space());
         });
     }
 
@@ -251,6 +260,10 @@ final class DiskMonitor implements TransferAdmission {
 
     boolean areFilesRemoved() {
         return filesRemoved;
+    }
+
+    List<String> getAbandonedSuffixNames() {
+        return abandonedSuffixNames;
     }
 
     boolean isFull() {

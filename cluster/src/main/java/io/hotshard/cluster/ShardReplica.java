@@ -332,6 +332,16 @@ public final class ShardReplica implements AutoCloseable {
         engine.stallExecutor(durationMs);
     }
 
+    /** See {@link Replica#waiveVoters}. */
+    public void waiveVoters(List<Integer> nodeIds) {
+        replica.waiveVoters(nodeIds);
+    }
+
+    /** See {@link ShardEngine#waiveWitnesses}. */
+    public void waiveWitnesses(List<Integer> nodeIds) {
+        engine.waiveWitnesses(nodeIds);
+    }
+
     /** Lets this replica count as verified without proof. Acknowledged transactions can be lost. */
     public void forceVerification() {
         replica.forceVerification();
@@ -368,9 +378,11 @@ public final class ShardReplica implements AutoCloseable {
                 store.getRows().getUsedBytes(),
                 store.getResults().getMemoryBytes(),
                 log.getBytesAfter(log.getStartPosition().index()),
+                disk.getAbandonedSuffixNames(),
                 replicaStatus,
                 engine.getStatistics(),
                 engine.getRangeStatus(),
+                witnesses.getNodeIds(),
                 engine.getHistoryStatus(),
                 measureProgress(replicaStatus));
     }

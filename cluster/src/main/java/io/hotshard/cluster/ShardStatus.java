@@ -4,6 +4,7 @@ import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serving whether the replica leads and executes calls
  * @param writeRefusal why the replica refuses writes or its leader's checkpoint, or null if it does not
+ * @param abandonedLogFiles the files with possibly committed entries that the shard has resumed without
  * @param ranges null unless the replica is serving
  */
 public record ShardStatus(
@@ -22,8 +24,10 @@ public record ShardStatus(
         long rowMemoryBytes,
         long resultMemoryBytes,
         long logBytes,
+        List<String> abandonedLogFiles,
         ReplicaStatus replica,
         EngineStatistics engine,
         @Nullable RangeStatus ranges,
+        List<Integer> witnessNodeIds,
         HistoryStatus history,
         ProgressStatus progress) {}

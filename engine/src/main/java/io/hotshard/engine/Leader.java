@@ -246,7 +246,7 @@ final class Leader {
 
     private void continueWitnessCheck(long nowNs) {
         witnessCheck.continueCheck(
-                replica.getTimelineId(), directory.get().getVersion(), moves::areRangesConfirmed, nowNs);
+                replica.getTimelineId(), directory.get().getVersion(), moves::listUnconfirmedShardIds, nowNs);
         applySuspension();
     }
 

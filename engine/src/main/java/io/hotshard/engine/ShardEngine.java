@@ -165,6 +165,13 @@ public final class ShardEngine implements StateMachine {
         }
     }
 
+    /** Makes a leader stop waiting for the witnesses among nodeIds, which an operator has declared destroyed. */
+    public void waiveWitnesses(List<Integer> nodeIds) {
+        if (leader != null) {
+            leader.getHistories().getWitnessCheck().waiveWitnesses(nodeIds);
+        }
+    }
+
     public void updateDirectory(Directory newDirectory) {
         if (newDirectory == directory) {
             return;

@@ -4,7 +4,10 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ final class Candidate implements Role {
 
     private final @Nullable VoteResponse[] votes;
     private final SortedSet<Integer> outdatedNodeIds = new TreeSet<>();
+
+    /** The voters that have answered from their registered directories since the last waiver, which they refute. */
+    private final Set<Integer> intactNodeIds = new HashSet<>();
 
     private boolean preVoteOpen;
     private boolean yieldedToPreferredCandidate;
@@ -74,6 +80,9 @@ final class Candidate implements Role {
     }
 
     void handleResponse(int senderNodeId, VoteResponse response) {
+        if (evaluateTrust(senderNodeId, response) != Trust.EXCLUDED) {
+            intactNodeIds.add(senderNodeId);
+        }
         if (!response.granted()
                 || response.header().term() != context.getTerm()
                 || response.candidateIncarnation() != context.incarnation) {
@@ -92,6 +101,11 @@ final class Candidate implements Role {
                 finishPreVote();
             }
         }
+    }
+
+    /** A voter can have been destroyed since its last answer. */
+    void forgetIntactVoters() {
+        intactNodeIds.clear();
     }
 
     private void finishPreVote() {
@@ -127,10 +141,17 @@ final class Candidate implements Role {
 
     private boolean isQuorum(@Nullable VoteResponse[] responses) {
         Quorum quorum = context.membership.getQuorum();
+        boolean isWaiverUnanimous = Arrays.stream(responses)
+                .filter(Objects::nonNull)
+                .allMatch(response -> response.waivedNodeIds().equals(context.getWaivedNodeIds()));
         for (int rank = 0; rank < responses.length; rank++) {
             VoteResponse response = responses[rank];
             int nodeId = memberNodeIds.get(rank);
-            quorum.addValue(nodeId, 1, response == null ? Trust.EXCLUDED : evaluateTrust(nodeId, response));
+            if (isWaiverUnanimous && context.isWaived(nodeId) && !intactNodeIds.contains(nodeId)) {
+                quorum.addWaivedVoter(nodeId);
+            } else {
+                quorum.addValue(nodeId, 1, response == null ? Trust.EXCLUDED : evaluateTrust(nodeId, response));
+            }
         }
         return quorum.takeResult() == 1;
     }
@@ -145,7 +166,8 @@ final class Candidate implements Role {
 
     private VoteResponse createOwnVote(boolean preVote) {
         boolean forced = context.isForcedFor(RaftLog.getLastPosition(context.log));
-        return new VoteResponse(context.createHeader(), context.incarnation, preVote, true, false, forced);
+        return new VoteResponse(
+                context.createHeader(), context.incarnation, preVote, true, false, forced, context.getWaivedNodeIds());
     }
 
     private void requestVotes(boolean preVote) {

@@ -137,7 +137,7 @@ record Configuration(
                 format == FORMAT_VERSION ? Registry.readFrom(reader) : Registry.EMPTY);
     }
 
-    private static List<Integer> readNodeIds(ByteReader reader) {
+    static List<Integer> readNodeIds(ByteReader reader) {
         List<Integer> nodeIds = new ArrayList<>();
         for (int remainingCount = reader.readLength(); remainingCount > 0; remainingCount--) {
             nodeIds.add(reader.readVarInt());

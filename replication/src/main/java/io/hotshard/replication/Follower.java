@@ -121,7 +121,7 @@ final class Follower implements Role {
         }
         LogPosition appliedPosition = context.applier.getAppliedPosition();
         if (append.previous().index() <= appliedPosition.index()) {
-            resetLogWithGap();
+            resetLogWithGap(append.header());
         }
         if (context.isInstallingCheckpoint()) {
             responseDue = true;
@@ -159,12 +159,14 @@ final class Follower implements Role {
             leaderIncarnation = header.incarnation();
             context.saveHardState();
             if (!needsHistoryCheck(header)) {
+                resetLogWithGap(header);
                 context.alignLogWithCheckpoint();
             }
         } else if (leaderIncarnation != header.incarnation()) {
             throw new IllegalStateException("nodeId=" + senderNodeId + " is a second leader of term=" + header.term());
         }
         leaderNodeId = senderNodeId;
+        context.endWaiver();
         context.membership.clearRemovalNotice();
         lastLeaderFrameNs = context.getNowNs();
         lastSequence = Math.max(lastSequence, sequence);
@@ -182,8 +184,9 @@ final class Follower implements Role {
     }
 
     /** Call this for a frame that a leader sends only after it has accepted a response, and so its commit point. */
-    private void resetLogWithGap() {
+    private void resetLogWithGap(Header header) {
         if (context.hasLogGap()) {
+            context.keepUnconfirmedSuffix(header);
             context.alignLogWithCheckpoint();
         }
     }
@@ -205,6 +208,7 @@ final class Follower implements Role {
                 if (matchesLog(new LogPosition(entry.term(), entry.index()))) {
                     continue;
                 }
+                context.keepSuffixIfPossiblyCommitted(entry.index(), append.header());
                 log.truncateSuffix(entry.index());
                 context.membership.reloadConfiguration();
             }
@@ -226,13 +230,17 @@ final class Follower implements Role {
 
     void handleCheckpointChunk(int senderNodeId, CheckpointChunk chunk) {
         acceptLeader(senderNodeId, chunk.header(), chunk.sequence());
-        resetLogWithGap();
+        resetLogWithGap(chunk.header());
         if (context.isInstallingCheckpoint()) {
             return;
         }
         if (matchesLog(chunk.position())) {
             // An installation would discard the entries after position, which may have been acknowledged.
             handleCheckpointCovered(chunk.position());
+            return;
+        }
+        if (!context.keepUnconfirmedSuffix(chunk.header())) {
+            // The installation discards the log, and is not ordered with its writes. The leader repeats the chunk.
             return;
         }
         CheckpointReceiver receiver = checkpointReceiver;
@@ -259,7 +267,7 @@ final class Follower implements Role {
     /** Frees the space of a partly received checkpoint, whose transfer the leader has abandoned. */
     void handlePauseNotice(PauseNotice notice) {
         if (leaderIncarnation != Identity.NO_INCARNATION) {
-            resetLogWithGap();
+            resetLogWithGap(notice.header());
         }
         leaderExpiryFloor = notice.expiryFloor();
         closeCheckpointReceiver();

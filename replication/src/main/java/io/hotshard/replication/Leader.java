@@ -160,6 +160,9 @@ final class Leader implements Role {
         if (log.getDurableIndex() != countedDurableIndex) {
             advanceCommitIndex();
         }
+        if (!context.getWaivedNodeIds().isEmpty() && replicators.hasVerifiedMajority()) {
+            context.endWaiver();
+        }
         replicators.updatePauses();
         quorumClock.prepareRequests();
         long deadlineNs = Math.min(quorumDeadlineNs, entrySender.poll());
@@ -230,6 +233,7 @@ final class Leader implements Role {
 
     @Override
     public void close() {
+        context.endWaiver();
         for (Replicator replicator : replicators.getAll()) {
             replicator.close();
         }

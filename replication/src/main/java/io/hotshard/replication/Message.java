@@ -25,6 +25,7 @@ sealed interface Message {
      * @param preferredCandidate whether the voter has just started, could win too, and precedes the candidate in the
      *     voter list
      * @param forced whether an operator has ordered that the vote counts as that of a verified replica
+     * @param waivedNodeIds the voters without which an operator has ordered the sender's process to resume
      */
     record VoteResponse(
             Header header,
@@ -32,7 +33,8 @@ sealed interface Message {
             boolean preVote,
             boolean granted,
             boolean preferredCandidate,
-            boolean forced)
+            boolean forced,
+            List<Integer> waivedNodeIds)
             implements Message {}
 
     /**

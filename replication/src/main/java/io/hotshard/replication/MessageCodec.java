@@ -152,6 +152,8 @@ final class MessageCodec {
         writer.writeBoolean(response.granted());
         writer.writeBoolean(response.preferredCandidate());
         writer.writeBoolean(response.forced());
+        writer.writeVarLong(response.waivedNodeIds().size());
+        response.waivedNodeIds().forEach(writer::writeVarLong);
     }
 
     private static VoteResponse readVoteResponse(ByteReader reader, Header header) {
@@ -161,7 +163,8 @@ final class MessageCodec {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                Configuration.readNodeIds(reader));
     }
 
     private static void writeAppend(ByteWriter writer, Append append, List<byte[]> parts) {

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * The quorum rule of elections, commits and read rounds: a majority of the voters that are all verified, or else all
- * voters, provided that none is excluded. A joint configuration needs that of each half. Add one value per member,
+ * voters, provided that none is excluded. An operator can waive fewer than half of the latter. A joint configuration needs that of each half. Add one value per member,
  * then take a result, which also resets the instance.
  */
 final class Quorum {
@@ -35,6 +35,16 @@ final class Quorum {
         }
     }
 
+    /** Stands for the value of a node that an operator has declared destroyed. Ignores a node that is no member. */
+    void addWaivedVoter(int nodeId) {
+        for (VoterSet voterSet : voterSets) {
+            if (voterSet.containsNode(nodeId)) {
+                voterSet.addedCount++;
+                voterSet.waivedCount++;
+            }
+        }
+    }
+
     /** Returns the greatest value that every member of some quorum has reached. */
     long takeResult() {
         long result = voterSets[0].takeResult();
@@ -46,6 +56,7 @@ final class Quorum {
         private final long[] verifiedValues;
         private int verifiedCount;
         private int addedCount;
+        private int waivedCount;
         private long minValue = Long.MAX_VALUE;
 
         VoterSet(List<Integer> voterNodeIds) {
@@ -76,13 +87,14 @@ final class Quorum {
                         "addedCount=" + addedCount + " differs from voterCount=" + nodeIds.length);
             }
             int majoritySize = getMajoritySize(nodeIds.length);
-            long result = minValue;
+            long result = nodeIds.length - waivedCount >= majoritySize ? minValue : NO_VALUE;
             if (verifiedCount >= majoritySize) {
                 Arrays.sort(verifiedValues, 0, verifiedCount);
                 result = verifiedValues[verifiedCount - majoritySize];
             }
             verifiedCount = 0;
             addedCount = 0;
+            waivedCount = 0;
             minValue = Long.MAX_VALUE;
             return result;
         }

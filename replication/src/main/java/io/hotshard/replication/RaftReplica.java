@@ -115,7 +115,7 @@ public final class RaftReplica implements Replica {
         if (message instanceof RemovalQuery query) {
             voter.handleRemovalQuery(senderNodeId, query);
         } else if (message instanceof RemovalNotice notice) {
-            removalCheck.handleRemovalNotice(senderNodeId);
+            removalCheck.handleRemovalNotice(senderNodeId, notice);
             if (role instanceof Candidate) {
                 context.membership.handleRemovalNotice(notice);
             }
@@ -541,6 +541,18 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void waiveVoters(List<Integer> nodeIds) {
+        prepareForInput();
+        List<Integer> sortedNodeIds = nodeIds.stream().distinct().sorted().toList();
+        if (!role.hasLiveLeader() && sortedNodeIds.size() <= Configuration.MAX_VOTER_COUNT) {
+            context.waiveVoters(sortedNodeIds);
+            if (role instanceof Candidate candidate) {
+                candidate.forgetIntactVoters();
+            }
+        }
+    }
+
+    @Override
     public void forceVerification() {
         prepareForInput();
         if (!context.isVerified() || !role.hasLiveLeader()) {
@@ -590,6 +602,7 @@ public final class RaftReplica implements Replica {
                 getTerm(),
                 getLeaderNodeId(),
                 context.isVerified(),
+                context.isRejoining(),
                 context.getUsableLastPosition().term(),
                 context.getUsableLastPosition().index(),
                 context.findMissingPosition(),

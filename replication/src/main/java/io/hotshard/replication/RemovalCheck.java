@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
 import java.util.Collections;
 import java.util.List;
@@ -49,8 +50,12 @@ final class RemovalCheck {
                 && context.membership.isSettled(context.applier.getCommitIndex());
     }
 
-    void handleRemovalNotice(int senderNodeId) {
-        if (successorNodeIds.contains(senderNodeId)) {
+    void handleRemovalNotice(int senderNodeId, RemovalNotice notice) {
+        // The loss of a commit starts a timeline, and one that started after the removal says nothing about this log.
+        boolean precedesTimeline = notice.configurationIndex()
+                < notice.header().commitPoint().timeline().startIndex();
+        if (successorNodeIds.contains(senderNodeId)
+                && (precedesTimeline || context.keepUnconfirmedSuffix(notice.header()))) {
             confirmedCommitIndex = context.applier.getCommitIndex();
         }
     }

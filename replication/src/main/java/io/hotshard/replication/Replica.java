@@ -189,6 +189,14 @@ public interface Replica {
     /** Returns whether this replica leads, and forms a quorum with reachable followers whose disks are writable. */
     boolean hasQuorumWithWritableDisks();
 
+    /**
+     * Lets the quorum of all voters do without nodeIds, whose disks and processes an operator has declared destroyed. They
+     * must be fewer than half, and each other voter's process must have got the same list. Each of them counts as one bad
+     * disk of the fault model. The waiver ends when this replica follows a leader, or has led until the other voters were
+     * verified, so the caller repeats this while the shard has no leader. A replica with a leader ignores it.
+     */
+    void waiveVoters(List<Integer> nodeIds);
+
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 

@@ -48,6 +48,9 @@ final class ReplicaContext {
     /** Lasts from the order of an operator until this replica is verified under the recovered leader. */
     private boolean forced;
 
+    /** See {@link Replica#waiveVoters}. */
+    private List<Integer> waivedNodeIds = List.of();
+
     private boolean electable = true;
     private boolean lastResort;
     private long readErrorDeadlineNs = Long.MIN_VALUE;
@@ -290,6 +293,53 @@ final class ReplicaContext {
             hardState = hardState.withDirectoryId(hardState.directoryId(), createCommitPoint(index));
             saveHardState();
         }
+    }
+
+    List<Integer> getWaivedNodeIds() {
+        return waivedNodeIds;
+    }
+
+    void waiveVoters(List<Integer> nodeIds) {
+        waivedNodeIds = nodeIds;
+    }
+
+    void endWaiver() {
+        waivedNodeIds = List.of();
+    }
+
+    boolean isWaived(int nodeId) {
+        // The first condition avoids boxing nodeId in each commit.
+        return !waivedNodeIds.isEmpty() && waivedNodeIds.contains(nodeId);
+    }
+
+    /**
+     * Call this before removing the entries from fromIndex on, for a leader whose messages have leaderHeader. It copies
+     * them if they can be committed: if an operator has forced that leader's election, or if the shard has resumed without
+     * a verified majority and without this voter's directory. Returns whether they need no copy, or have a durable one.
+     */
+    boolean keepSuffixIfPossiblyCommitted(long fromIndex, Header leaderHeader) {
+        long firstIndex = Math.max(fromIndex, log.getStartPosition().index() + 1);
+        if (firstIndex > log.getLastIndex()) {
+            return true;
+        }
+        Timeline timeline = leaderHeader.commitPoint().timeline();
+        long commitIndex = applier.getCommitIndex();
+        boolean hasMissedTimeline = timeline.startIndex() > commitIndex
+                && membership
+                        .findConfigurationAt(commitIndex)
+                        .listMemberNodeIds()
+                        .contains(options.nodeId())
+                && !membership.getConfiguration().registry().timelines().contains(timeline);
+        boolean hasMissedRecovery =
+                Terms.getRecoveryEpoch(RaftLog.getLastPosition(log).term())
+                        < Terms.getRecoveryEpoch(leaderHeader.term());
+        return !(hasMissedTimeline || hasMissedRecovery) || log.keepSuffix(firstIndex);
+    }
+
+    /** Does the same for all entries that this replica does not know to be committed. */
+    boolean keepUnconfirmedSuffix(Header leaderHeader) {
+        return keepSuffixIfPossiblyCommitted(
+                Math.max(applier.getCommitIndex(), log.getCommitIndex()) + 1, leaderHeader);
     }
 
     boolean isForced() {

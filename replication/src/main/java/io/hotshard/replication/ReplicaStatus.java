@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderNodeId -1 if unknown
  * @param verified whether the replica holds the committed entry that registers its process
+ * @param directoryLost whether the replica started with an empty or damaged directory, and so does not vote
  * @param missingPosition the entry through which the checkpoint needs the log, if the log lacks it
  * @param followers the other voters and the learners; empty unless the replica leads
  * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
@@ -20,6 +21,7 @@ public record ReplicaStatus(
         long term,
         int leaderNodeId,
         boolean verified,
+        boolean directoryLost,
         long lastTerm,
         long lastIndex,
         @Nullable LogPosition missingPosition,
@@ -30,7 +32,7 @@ public record ReplicaStatus(
         List<Integer> outdatedNodeIds,
         List<Integer> conflictingNodeIds) {
     public enum Role {
-        /** Started with an empty or damaged directory; neither votes nor stands until it is verified. */
+        /** Started with an empty or damaged directory, or without its checkpoint, and cannot stand until it has caught up. */
         REJOINING,
         FOLLOWER,
         CANDIDATE,

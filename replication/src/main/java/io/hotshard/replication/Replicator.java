@@ -362,6 +362,10 @@ final class Replicator {
 
     /** A restarted follower may have lost what it acknowledged. */
     private void adoptIncarnation(Identity newIdentity) {
+        if (!context.isWaived(nodeId) && !isLearner()) {
+            // The waiver covers only the processes that the operator's command has reached.
+            context.endWaiver();
+        }
         identity = newIdentity;
         adoptionSequence = context.getLastSequence();
         durableIndex = 0;

@@ -119,7 +119,12 @@ final class Replicators {
         Quorum quorum = context.membership.getQuorum();
         quorum.addValue(context.options.nodeId(), ownValue, context.getTrust());
         for (Replicator replicator : replicators) {
-            quorum.addValue(replicator.getNodeId(), followerValue.applyAsLong(replicator), replicator.getTrust());
+            Trust trust = replicator.getTrust();
+            if (trust == Trust.EXCLUDED && context.isWaived(replicator.getNodeId())) {
+                quorum.addWaivedVoter(replicator.getNodeId());
+            } else {
+                quorum.addValue(replicator.getNodeId(), followerValue.applyAsLong(replicator), trust);
+            }
         }
         return quorum.takeResult();
     }

@@ -96,6 +96,7 @@ final class Voter {
                 request.preVote(),
                 granted,
                 preferredCandidate,
-                context.isForcedFor(request.lastPosition()));
+                context.isForcedFor(request.lastPosition()),
+                context.getWaivedNodeIds());
     }
 }

@@ -44,7 +44,7 @@ final class CodecFuzzTest {
                 new LogEntry(9, 6, RaftLog.CONFIGURATION, CONFIGURATION.encodeBytes()));
         return List.of(
                 new VoteRequest(header, true, position),
-                new VoteResponse(header, 2, true, true, false, true),
+                new VoteResponse(header, 2, true, true, false, true, List.of(3, 300)),
                 new Append(header, 1, position, 3, 900, entries),
                 new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
                 new TransferRefusal(header, 2),

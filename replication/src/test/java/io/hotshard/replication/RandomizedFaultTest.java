@@ -34,6 +34,7 @@ final class RandomizedFaultTest {
     private TestCluster cluster;
     private SplittableRandom random;
     private long committedVersion;
+    private boolean declaresDestroyedNodes;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("firstSeed", 0);
@@ -50,6 +51,13 @@ final class RandomizedFaultTest {
     @MethodSource("generateSeeds")
     void keepsInvariantsAndRecoversWhileVotersChange(long seed) {
         runScenario(seed, true);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void keepsInvariantsAndRecoversWhileDamagedNodesAreDeclaredDestroyed(long seed) {
+        declaresDestroyedNodes = true;
+        runScenario(seed, seed % 5 < 2);
     }
 
     private void runScenario(long seed, boolean changingVoters) {
@@ -74,7 +82,9 @@ final class RandomizedFaultTest {
         for (int count = 0; count < (changingVoters ? 2 : 1) * FAULT_COUNT; count++) {
             cluster.runForMs(random.nextLong(1L << random.nextInt(1, 11)));
             damagedNodes.removeIf(TestNode::isVerified);
-            if (seed % 3 == 1) {
+            if (declaresDestroyedNodes) {
+                declareDamagedNodesDestroyed();
+            } else if (seed % 3 == 1) {
                 forceIntactReplicasIfLeaderless();
             }
             if (changingVoters && random.nextBoolean()) {
@@ -247,6 +257,17 @@ final class RandomizedFaultTest {
         cluster.runForMs(2_500);
         cluster.stopLoad();
         cluster.runForMs(100);
+    }
+
+    /** The declaration reaches only some nodes, at any time, and the declared nodes return. All checks still apply. */
+    private void declareDamagedNodesDestroyed() {
+        if (voterListsByVersion.stream().allMatch(nodeIds -> 2 * countVoters(nodeIds, damagedNodes) < nodeIds.size())) {
+            List<Integer> nodeIds =
+                    damagedNodes.stream().map(node -> node.nodeId).toList();
+            cluster.nodes.stream()
+                    .filter(_ -> random.nextInt(8) > 0)
+                    .forEach(node -> node.runInput(() -> node.replica.waiveVoters(nodeIds)));
+        }
     }
 
     /** Acts as an operator would. Forcing only intact replicas loses nothing, so all checks still apply. */

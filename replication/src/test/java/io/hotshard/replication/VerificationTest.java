@@ -271,7 +271,7 @@ final class VerificationTest {
         long incarnation = requests.getFirst().decodeMessage().header().incarnation();
         for (Packet vote : oldVotes) {
             Header header = new Header(1, vote.decodeMessage().header().identity(), CommitPoint.ORIGIN);
-            VoteResponse preVote = new VoteResponse(header, incarnation, true, true, false, false);
+            VoteResponse preVote = new VoteResponse(header, incarnation, true, true, false, false, List.of());
             cluster.deliverPacket(new Packet(vote.senderNodeId(), 1, MessageCodec.encodeFrame(7, preVote)));
         }
         cluster.runForMs(5);

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -61,6 +62,8 @@ public final class OperatorRoutes {
                 HttpMethod.POST, AdminPaths.CANCEL_FORCED_VERIFICATION, Access.ADMIN, this::cancelForcedVerification);
         router.addRoute(HttpMethod.POST, AdminPaths.ABANDON_REPLICA, Access.ADMIN, this::abandonReplica);
         router.addRoute(HttpMethod.POST, AdminPaths.ACCEPT_DATA_LOSS, Access.ADMIN, this::acceptDataLoss);
+        router.addRoute(HttpMethod.POST, AdminPaths.WAIVE_VOTERS, Access.ADMIN, this::waiveVoters);
+        router.addRoute(HttpMethod.POST, AdminPaths.WAIVE_WITNESSES, Access.ADMIN, this::waiveWitnesses);
     }
 
     private CompletionStage<ApiResponse> getClusterState() {
@@ -100,6 +103,28 @@ public final class OperatorRoutes {
             throw new InvalidArgumentException("shardId=" + shardId + " is not in the directory");
         }
         return runCommand(request, "adopt voters", replica -> replica.adoptInitialVoters(shard.getVoterNodeIds()));
+    }
+
+    private CompletionStage<ApiResponse> waiveVoters(ApiRequest request) {
+        List<Integer> nodeIds = parseWaivedNodeIds(request);
+        return runCommand(
+                request, "resume without the destroyed voters " + nodeIds, replica -> replica.waiveVoters(nodeIds));
+    }
+
+    private CompletionStage<ApiResponse> waiveWitnesses(ApiRequest request) {
+        List<Integer> nodeIds = parseWaivedNodeIds(request);
+        return runCommand(
+                request,
+                "resume without the destroyed witnesses " + nodeIds,
+                replica -> replica.waiveWitnesses(nodeIds));
+    }
+
+    private static List<Integer> parseWaivedNodeIds(ApiRequest request) {
+        String text = request.findParameter("nodeIds");
+        if (text == null || !text.matches("[0-9]{1,9}(,[0-9]{1,9}){0,15}")) {
+            throw new InvalidArgumentException("query parameter nodeIds must be 1 to 16 node IDs, separated by commas");
+        }
+        return Arrays.stream(text.split(",", -1)).map(Integer::valueOf).toList();
     }
 
     private CompletionStage<ApiResponse> acceptDataLoss(ApiRequest request) {

@@ -4,12 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.recovery.RecoveryStep;
+import io.hotshard.cluster.recovery.RecoveryStep.Action;
+import io.hotshard.replication.Terms;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.ClusterSurvey;
+import io.hotshard.server.admin.Health;
+import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Transport;
@@ -77,7 +83,7 @@ final class ForcedElectionTest {
             startNodes(cluster, 0);
             // Each order adds an epoch, as one second of clock error would.
             for (int count = 0; count < 1000; count++) {
-                cluster.admin.forceVerification(0, 1);
+                cluster.admin.runRecoveryStep(new RecoveryStep(1, 0, Action.FORCE_VERIFICATION, List.of()));
             }
             cluster.startAllNodes().fundWallets();
             cluster.close();
@@ -112,10 +118,10 @@ final class ForcedElectionTest {
             cluster.close();
             cluster.deleteData(0);
             startNodes(cluster, 0, 1);
-            cluster.admin.forceVerification(0, 0);
+            cluster.admin.runRecoveryStep(new RecoveryStep(0, 0, Action.FORCE_VERIFICATION, List.of()));
             assertEquals(ReplicaState.FOLLOWER, getReplicaState(cluster, 0));
 
-            cluster.admin.cancelForcedVerification(0, 0);
+            cluster.admin.runRecoveryStep(new RecoveryStep(0, 0, Action.CANCEL_FORCED_VERIFICATION, List.of()));
 
             assertEquals(ReplicaState.REJOINING, getReplicaState(cluster, 0));
         }
@@ -163,6 +169,78 @@ final class ForcedElectionTest {
             String message = assertThrows(ConfigurationException.class, election::checkObstacles)
                     .getMessage();
             assertTrue(message.contains("on node 2 runs an older release"), message);
+        }
+    }
+
+    /** Node 2 is a voter of every shard, and node 3 only a witness. */
+    @Test
+    void resumesAllShardsWithTheCommandThatStatusPrints() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            runCommand(0, "add-node", "--reserved", "--host", "localhost:" + LoopbackPorts.findFreeBasePort(1));
+            cluster.startNode(3);
+            cluster.admin.waitForSurvey(
+                    survey -> survey.reportsByNodeId().size() == 4
+                            && survey.reportsByNodeId().values().stream()
+                                            .map(NodeStatus::directoryVersion)
+                                            .distinct()
+                                            .count()
+                                    == 1,
+                    TestCluster.TIMEOUT);
+            cluster.close();
+            startNodes(cluster, 0, 1, 2);
+            cluster.waitForStatus(status -> status.shards().stream()
+                    .allMatch(shard -> String.valueOf(shard.problem()).contains("needs an answer from nodes [3]")));
+            cluster.close();
+            startNodes(cluster, 0, 1);
+            String report = runCommand(1, "status", "--check");
+            assertTrue(report.contains("run 'hotshard recover --destroyed-nodes 2,3'"), report);
+            assertTrue(runCommand(1, "recover", "--destroyed-nodes", "1,2").contains("node 1 is running"));
+            assertTrue(runCommand(1, "recover", "--destroyed-nodes", "2,4").contains("node 4 is not one of"));
+
+            String output = runCommand(0, "recover", "--destroyed-nodes", "2,3");
+
+            assertTrue(output.contains("remove-node --node 3"), output);
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+            cluster.startNode(2);
+            for (ShardSummary shard :
+                    cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT).listAllShards()) {
+                assertEquals(0, Terms.getRecoveryEpoch(shard.term()));
+            }
+        }
+    }
+
+    @Test
+    void resumesWithoutEmptiedNodeOnlyIfAllOthersAreIntact() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.close();
+            cluster.deleteData(0);
+            startNodes(cluster, 0, 1);
+            String output = runCommand(1, "recover", "--destroyed-nodes", "0,2");
+            assertTrue(output.contains("have no majority of intact replicas"), output);
+
+            startNodes(cluster, 2);
+            runCommand(0, "recover", "--destroyed-nodes", "0");
+
+            cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
+    void warnsOfAbandonedLogUntilItIsDeleted() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            Path file =
+                    Files.createFile(cluster.getNodeDirectory(1).path().resolve("data/shard-2/abandoned-log-1-7-9"));
+
+            ClusterStatus warning =
+                    cluster.waitForStatus(status -> status.verdict().health() == Health.WARNING);
+
+            String problem = warning.shards().get(2).problem();
+            assertTrue(problem.matches("node 1 has kept possibly committed .*abandoned-log-1-7-9.*"), problem);
+            Files.delete(file);
+            cluster.waitForStatus(status -> status.verdict().health() == Health.HEALTHY);
         }
     }
 

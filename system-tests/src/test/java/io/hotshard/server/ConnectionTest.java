@@ -10,6 +10,8 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.net.Addresses;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.recovery.RecoveryStep;
+import io.hotshard.cluster.recovery.RecoveryStep.Action;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
@@ -171,7 +173,9 @@ final class ConnectionTest {
         AdminClient impostor = new AdminClient(new ClusterFile(cluster.file.token(), null, null, cluster.file.nodes()));
         for (IOException error : List.of(
                 assertThrows(IOException.class, () -> impostor.getNodeStatus(0)),
-                assertThrows(IOException.class, () -> impostor.forceVerification(0, 0)),
+                assertThrows(
+                        IOException.class,
+                        () -> impostor.runRecoveryStep(new RecoveryStep(0, 0, Action.FORCE_VERIFICATION, List.of()))),
                 assertThrows(IOException.class, () -> impostor.partitionNode(0, Duration.ofSeconds(1))),
                 assertThrows(
                         IOException.class, () -> impostor.slowDisk(0, Duration.ofSeconds(1), Duration.ofSeconds(1))),

@@ -97,7 +97,7 @@ final class BackupChecker {
         injector.stopFaults();
         restored.runFor(Simulation.SETTLE_TIME_MS);
         restored.waitForReopenings();
-        restored.getShards().forEach(SimulatedShard::recoverIfDamagedReplicaIsExcluded);
+        restored.startDeclaringLostDisks();
         restored.waitUntilHealthy(TIMEOUT_MS);
         BackupEnvironment environment = new SimulatedBackupEnvironment(restored, random, () -> false);
         if (!new Restorer(environment, backup.backup(), options).isRestored()) {

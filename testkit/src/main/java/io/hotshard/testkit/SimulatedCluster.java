@@ -164,6 +164,12 @@ public final class SimulatedCluster implements AutoCloseable {
         return replacedMachines.stream().anyMatch(machine -> machine.getNodeId() == nodeId);
     }
 
+    /** From now on, runs 'recover --destroyed-nodes' once a second for each shard that waits for a lost disk. */
+    void startDeclaringLostDisks() {
+        shards.forEach(SimulatedShard::declareLostDisks);
+        events.schedule(1000 * EventQueue.MS, this::startDeclaringLostDisks);
+    }
+
     boolean isHealthy() {
         return shards.stream().allMatch(SimulatedShard::isHealthy);
     }
@@ -278,10 +284,8 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     private SimulatedShard updateShard(ShardRecord record) {
-        SimulatedShard shard = shardsById.computeIfAbsent(record.shardId(), _ -> new SimulatedShard());
-        shard.setHosts(record.replicas().getNodeIds().stream()
-                .map(nodeId -> nodes.get(nodeId).getHost(record.shardId()))
-                .toList());
+        SimulatedShard shard = shardsById.computeIfAbsent(record.shardId(), _ -> new SimulatedShard(record, nodes));
+        shard.setRecord(record);
         return shard;
     }
 

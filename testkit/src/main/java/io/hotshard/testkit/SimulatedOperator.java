@@ -95,7 +95,6 @@ final class SimulatedOperator {
 
     /** Adds the remaining spare nodes, and runs until the controller has nothing left to do. */
     void waitUntilSettled() {
-        cluster.getShards().forEach(SimulatedShard::recoverIfMemberIsDestroyed);
         events.runUntil(
                 () -> {
                     long version = cluster.getLatestState().getVersion();

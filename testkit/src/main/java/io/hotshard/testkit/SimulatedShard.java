@@ -2,18 +2,24 @@ package io.hotshard.testkit;
 
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.recovery.DestroyedNodesPlan;
+import io.hotshard.cluster.recovery.ForcedElectionPlan;
+import io.hotshard.cluster.recovery.RecoveryStep;
+import io.hotshard.cluster.recovery.ReplicaSurvey;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
-import io.hotshard.replication.Survivor;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,11 +32,27 @@ final class SimulatedShard {
     private final Map<Long, EarlyGrantStatus> earlyGrantsByTerm = new HashMap<>();
     private final Map<ReplicaHost, Integer> openCountsAtDamage = new LinkedHashMap<>();
     private final Map<ReplicaHost, Integer> openCountsAtVerification = new HashMap<>();
-    private List<ReplicaHost> hosts = List.of();
+    private final List<SimulatedNode> nodes;
+    private ShardRecord record;
+    private List<ReplicaHost> hosts;
     private @Nullable ReplicaHost duplicatedHost;
 
-    void setHosts(List<ReplicaHost> newHosts) {
-        hosts = newHosts;
+    /** nodes is a view of the current machine of each node ID. */
+    SimulatedShard(ShardRecord record, List<SimulatedNode> nodes) {
+        this.nodes = nodes;
+        this.record = record;
+        this.hosts = listHosts(record, nodes);
+    }
+
+    void setRecord(ShardRecord newRecord) {
+        record = newRecord;
+        hosts = listHosts(record, nodes);
+    }
+
+    private static List<ReplicaHost> listHosts(ShardRecord record, List<SimulatedNode> nodes) {
+        return record.replicas().getNodeIds().stream()
+                .map(nodeId -> nodes.get(nodeId).getHost(record.shardId()))
+                .toList();
     }
 
     List<ReplicaHost> getHosts() {
@@ -118,46 +140,38 @@ final class SimulatedShard {
     }
 
     /**
-     * Does what an operator must do if a member was destroyed and others restarted: by design, such a shard waits. Only
-     * a minority of disks is ever lost, so the others hold every acknowledged write.
+     * Does what an operator must do if the shard waits for a destroyed machine, or for a damaged replica that counts in no
+     * quorum. Only a minority of disks is ever lost, so the others hold every acknowledged write.
      */
-    void recoverIfMemberIsDestroyed() {
-        if (findLeader() == null
-                && !hasVerifiedMajority()
-                && hosts.stream().anyMatch(host -> !host.getNode().isRunning())) {
-            forceReplicas(_ -> true);
+    void declareLostDisks() {
+        List<Integer> nodeIds = createDestroyedNodesPlan().getMissingNodeIds().stream()
+                .filter(this::hasLostDisk)
+                .toList();
+        if (!nodeIds.isEmpty() && findLeader() == null) {
+            checkRecoveryIsNeeded();
         }
+        declareDestroyedNodes(nodeIds);
     }
 
-    /**
-     * Does what an operator must do if the damaged replica counts in no quorum and others restarted. The others are
-     * intact, so nothing is lost.
-     */
-    void recoverIfDamagedReplicaIsExcluded() {
-        if (findLeader() == null && !hasVerifiedMajority()) {
-            Stream.concat(openCountsAtDamage.keySet().stream(), Stream.ofNullable(duplicatedHost))
-                    .filter(host -> isExcluded(host.getNode().getNodeId()))
-                    .findFirst()
-                    .ifPresent(excludedHost -> forceReplicas(host -> host != excludedHost));
-        }
+    private boolean hasLostDisk(int nodeId) {
+        SimulatedNode node = nodes.get(nodeId);
+        ReplicaHost host = node.getHost(record.shardId());
+        return node.isRunning()
+                ? openCountsAtDamage.containsKey(host) || host == duplicatedHost
+                : !node.allowsRestarts();
     }
 
-    private boolean isExcluded(int nodeId) {
-        return collectStatuses().stream()
-                .anyMatch(status -> status.replica().outdatedNodeIds().contains(nodeId)
-                        || (status.nodeId() == nodeId && status.replica().role() == Role.REJOINING));
+    /** Runs one round of 'recover --destroyed-nodes'. A shard without a leader needs another one after its election. */
+    void declareDestroyedNodes(List<Integer> nodeIds) {
+        createDestroyedNodesPlan().listSteps(nodeIds).forEach(this::runRecoveryStep);
     }
 
-    private void forceReplicas(Predicate<ReplicaHost> filter) {
-        checkRecoveryIsNeeded();
-        for (ReplicaHost host : hosts) {
-            ShardStatus status = host.findStatus();
-            // A second damaged replica could complete a majority that lacks an acknowledged write.
-            boolean isSuspect = openCountsAtDamage.size() > 1 && openCountsAtDamage.containsKey(host);
-            if (status != null && status.replica().role() != Role.REJOINING && !isSuspect && filter.test(host)) {
-                host.deliverInput(ShardReplica::forceVerification);
-            }
-        }
+    private DestroyedNodesPlan createDestroyedNodesPlan() {
+        Set<Integer> runningNodeIds = nodes.stream()
+                .filter(SimulatedNode::isRunning)
+                .map(SimulatedNode::getNodeId)
+                .collect(Collectors.toSet());
+        return new DestroyedNodesPlan(surveyReplicas(), runningNodeIds);
     }
 
     /** Checks against the simulator's own record of restarts, so that the operator hides no lost verification. */
@@ -168,55 +182,40 @@ final class SimulatedShard {
                 .map(host -> host.getNode().getNodeId())
                 .toList();
         if (isMajority(uninterruptedNodeIds)) {
-            throw new AssertionError("the shard needs a forced verification, although nodeIds=" + uninterruptedNodeIds
+            throw new AssertionError("the shard needs an operator, although nodeIds=" + uninterruptedNodeIds
                     + " have not restarted since they were verified:" + describeReplicas());
         }
     }
 
     /** Does what 'recover --accept-data-loss' does. */
     void forceRecovery() {
-        forceRecovery(false);
-    }
-
-    /** If replacesVoters, the hosts replace the logged voters. */
-    void forceRecovery(boolean replacesVoters) {
-        Map<Integer, ReplicaStatus> statusesByNodeId =
-                collectStatuses().stream().collect(Collectors.toMap(ShardStatus::nodeId, ShardStatus::replica));
-        List<Integer> unusableNodeIds = Survivor.selectUnusableNodeIds(statusesByNodeId);
-        hosts.stream()
-                .filter(host -> unusableNodeIds.contains(host.getNode().getNodeId()))
-                .forEach(ReplicaHost::abandonReplica);
-        List<ShardStatus> statuses = collectStatuses();
-        boolean isEmpty = statuses.size() == hosts.size()
-                && statuses.stream().allMatch(status -> status.replica().lastIndex() == 0);
-        List<Survivor> survivors = statuses.stream()
-                .map(status -> new Survivor(
-                        status.nodeId(),
-                        status.replica().verified(),
-                        isExcluded(status.nodeId()),
-                        status.replica().lastTerm(),
-                        status.replica().lastIndex()))
-                .toList();
-        List<Integer> nodeIds =
-                hosts.stream().map(host -> host.getNode().getNodeId()).toList();
-        for (int nodeId : Survivor.selectForcedNodeIds(List.of(nodeIds), survivors)) {
-            hosts.get(nodeIds.indexOf(nodeId)).deliverInput(replica -> {
-                if (isEmpty || (replacesVoters && replica.getStatus().replica().lastIndex() > 0)) {
-                    replica.adoptInitialVoters(nodeIds);
-                } else {
-                    replica.forceVerification();
-                }
-            });
+        ForcedElectionPlan plan = new ForcedElectionPlan(surveyReplicas());
+        if (plan.hasRunningMajority()) {
+            plan.listAbandonmentSteps().forEach(this::runRecoveryStep);
+            new ForcedElectionPlan(surveyReplicas()).listElectionSteps().forEach(this::runRecoveryStep);
         }
     }
 
-    /** Returns whether the shard must elect a leader by itself. */
-    private boolean hasVerifiedMajority() {
-        return isMajority(collectStatuses().stream()
-                .filter(status -> status.replica().verified())
-                .map(ShardStatus::nodeId)
-                .filter(nodeId -> !isExcluded(nodeId))
-                .toList());
+    private ReplicaSurvey surveyReplicas() {
+        IntFunction<Optional<ShardStatus>> statusFinder = nodeId ->
+                Optional.ofNullable(nodes.get(nodeId).getHost(record.shardId()).findStatus());
+        return ReplicaSurvey.createSurvey(
+                record.shardId(),
+                ReplicaSurvey.findVoterSets(record.replicas(), statusFinder),
+                record.replicas().getNodeIds(),
+                statusFinder);
+    }
+
+    private void runRecoveryStep(RecoveryStep step) {
+        ReplicaHost host = nodes.get(step.nodeId()).getHost(step.shardId());
+        switch (step.action()) {
+            case ABANDON_REPLICA -> host.abandonReplica();
+            case CANCEL_FORCED_VERIFICATION -> host.deliverInput(ShardReplica::cancelForcedVerification);
+            case FORCE_VERIFICATION -> host.deliverInput(ShardReplica::forceVerification);
+            case ADOPT_VOTERS -> host.deliverInput(replica -> replica.adoptInitialVoters(record.getVoterNodeIds()));
+            case WAIVE_VOTERS -> host.deliverInput(replica -> replica.waiveVoters(step.waivedNodeIds()));
+            case WAIVE_WITNESSES -> host.deliverInput(replica -> replica.waiveWitnesses(step.waivedNodeIds()));
+        }
     }
 
     /** Returns whether nodeIds are a majority under every configuration that a replica holds. */
@@ -232,6 +231,16 @@ final class SimulatedShard {
         if (collectStatuses().stream()
                 .anyMatch(status -> !status.replica().conflictingNodeIds().isEmpty())) {
             throw new AssertionError("a replica reports a second committed history:" + describeReplicas());
+        }
+    }
+
+    /** With a fixed placement and intact disks, every timeline starts with the vote of each replica's directory. */
+    void checkNoSuffixIsKeptWithoutDamage() {
+        if (openCountsAtDamage.isEmpty()
+                && collectStatuses().stream()
+                        .anyMatch(status -> !status.abandonedLogFiles().isEmpty())) {
+            throw new AssertionError(
+                    "a replica reports possibly committed entries, although no disk was damaged:" + describeReplicas());
         }
     }
 
@@ -333,7 +342,7 @@ final class SimulatedShard {
 
     private static String describeStatus(ShardStatus status) {
         EngineStatistics engine = status.engine();
-        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d %s %s"
+        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d %s %s %s"
                 .formatted(
                         status.replica(),
                         status.serving(),
@@ -344,6 +353,7 @@ final class SimulatedShard {
                         engine.borrowedRowCount(),
                         engine.unacknowledgedReturnCount(),
                         engine.earlyGrants(),
-                        status.ranges());
+                        status.ranges(),
+                        status.history().witnesses());
     }
 }

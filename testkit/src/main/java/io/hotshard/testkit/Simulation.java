@@ -234,6 +234,9 @@ public final class Simulation {
         cluster.getShards().forEach(SimulatedShard::sampleVerifiedReplicas);
         cluster.getShards().forEach(SimulatedShard::checkSingleTimeline);
         cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
+        if (operator == null) {
+            cluster.getShards().forEach(SimulatedShard::checkNoSuffixIsKeptWithoutDamage);
+        }
         if (events.isTracing()) {
             events.trace("status:{}", cluster.describeShards());
         }
@@ -246,7 +249,7 @@ public final class Simulation {
         // By then every delayed frame has arrived.
         runWithChecks(SETTLE_TIME_MS);
         cluster.waitForReopenings();
-        cluster.getShards().forEach(SimulatedShard::recoverIfDamagedReplicaIsExcluded);
+        cluster.startDeclaringLostDisks();
         if (operator != null) {
             operator.waitUntilSettled();
         }

@@ -16,8 +16,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A replica returns with acknowledged commits that the rest of its shard has lost. HOME borrows the rows of OWNER. */
 final class LostCommitReportTest {
@@ -99,13 +97,13 @@ final class LostCommitReportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the other shard cannot undo its half of a lost transaction",
-            withExceptions = AssertionFailedError.class)
-    void leavesNoTransactionHalfAppliedAfterRecovery() {
-        recoverWithoutPayment();
+    void reportsOwnerThatKeepsItsHalfOfLostTransaction() {
+        long transactionId = recoverWithoutPayment();
 
-        assertEquals(0, scenario.computeImbalance(), "the merchants' minus the payers' paymentCount");
+        assertEquals(-1, scenario.computeImbalance(), "the merchants' minus the payers' paymentCount");
+        AcceptedLoss loss = scenario.getHistoryStatus(HOME).acceptedLosses().getFirst();
+        assertEquals(OWNER, loss.peerShardId());
+        assertTrue(loss.firstId() <= transactionId && transactionId <= loss.lastId(), loss::toString);
     }
 
     @Test

@@ -16,7 +16,6 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.ShardRange;
-import io.hotshard.replication.MembershipStatus;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** A simulated cluster with agents, whose operator restores data directories and recovers shards. */
 final class RestorableCluster implements AutoCloseable {
@@ -111,7 +109,7 @@ final class RestorableCluster implements AutoCloseable {
                 continue;
             }
             if (leader == null) {
-                forceRecovery(shard);
+                createView(shard).forceRecovery();
             } else if (needsRecovery(leader.findStatus())) {
                 leader.deliverInput(ShardReplica::acceptDataLoss);
             } else {
@@ -167,26 +165,6 @@ final class RestorableCluster implements AutoCloseable {
         cluster.close();
     }
 
-    private void forceRecovery(ShardRecord shard) {
-        SimulatedShard view = createView(shard);
-        // The logged voters elect the leader, and they can be older than those of the directory.
-        MembershipStatus membership = view.getHosts().stream()
-                .flatMap(host -> Stream.ofNullable(host.findStatus()))
-                .map(status -> status.replica().membership())
-                .filter(candidate -> !candidate.voterNodeIds().isEmpty())
-                .max(Comparator.comparingLong(MembershipStatus::index))
-                .orElse(null);
-        if (membership != null && haveVotersLeft(membership, shard)) {
-            view.setHosts(getHosts(shard.shardId(), shard.getVoterNodeIds()));
-            view.forceRecovery(true);
-            return;
-        }
-        if (membership != null && membership.outgoingVoterNodeIds().isEmpty()) {
-            view.setHosts(getHosts(shard.shardId(), membership.voterNodeIds()));
-        }
-        view.forceRecovery();
-    }
-
     private List<ReplicaHost> getHosts(int shardId, List<Integer> nodeIds) {
         return nodeIds.stream()
                 .map(nodeId -> cluster.getNodes().get(nodeId).getHost(shardId))
@@ -194,18 +172,7 @@ final class RestorableCluster implements AutoCloseable {
     }
 
     private SimulatedShard createView(ShardRecord shard) {
-        SimulatedShard view = new SimulatedShard();
-        view.setHosts(getHosts(shard.shardId(), shard.replicas().getNodeIds()));
-        return view;
-    }
-
-    /** Returns whether no majority of the logged voters hosts the shard any longer. */
-    private static boolean haveVotersLeft(MembershipStatus membership, ShardRecord shard) {
-        return membership.listVoterSets().stream()
-                .anyMatch(voters -> voters.stream()
-                                .filter(shard.replicas().getNodeIds()::contains)
-                                .count()
-                        <= voters.size() / 2);
+        return new SimulatedShard(shard, cluster.getNodes());
     }
 
     private static void emptyReplica(ReplicaHost host) {

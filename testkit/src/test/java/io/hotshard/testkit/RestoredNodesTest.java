@@ -3,7 +3,6 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.CounterApplication.READ;
-import static io.hotshard.testkit.Preconditions.callSetup;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -13,14 +12,14 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All three nodes of the only initial shard are restored from copies, and other nodes keep their disks. */
 final class RestoredNodesTest {
@@ -64,13 +63,10 @@ final class RestoredNodesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the source keeps no image above a sixteenth of its free disk space",
-            withExceptions = AssertionFailedError.class)
-    void recoversMovedRowsWhoseImageExceedsDiskShareOfSource() {
+    void reportsLostRangeWhoseImageExceedsDiskShareOfSource() {
         startWithReservedNodes();
         isolatePartition();
-        long count = callSetup(this::incrementCounter);
+        incrementCounter();
         List<CounterId> counterIds = LongStream.rangeClosed(1, 20)
                 .mapToObj(key -> new CounterId(PARTITION_ID, key))
                 .toList();
@@ -94,9 +90,16 @@ final class RestoredNodesTest {
         restoreShardNodes(copies);
         runSetup(test::recoverUntilSettled);
 
-        List<Long> counts = callSetup(() -> callShard(READ));
-        requireState(!counts.isEmpty(), "the recovered shard gives no result");
-        assertEquals(List.of(count), counts, "the counter, which was last written before the copies");
+        long hash = PARTITION.hashPartition(PARTITION_ID);
+        assertEquals(
+                List.of(new ShardRange(hash, hash, Frames.NO_SHARD)),
+                test.cluster
+                        .getShard(SHARD_ID)
+                        .findLeader()
+                        .findStatus()
+                        .ranges()
+                        .lostArrivals());
+        assertEquals(List.of(0L), callShard(READ), "the counter, of which no copy is left");
     }
 
     @Test

@@ -174,7 +174,13 @@ final class ReturningVotersScenarioTest {
             initialVoter.startProcess();
         }
         cluster.runFor(SETTLE_TIME_MS);
-        // The copies first wait for the witnesses on the other side of the partition.
+        // Copies that know witnesses on the other side of the partition serve only after a false declaration.
+        List<Integer> otherNodeIds = IntStream.range(
+                        INITIAL_VOTER_COUNT, cluster.getNodes().size())
+                .boxed()
+                .toList();
+        initialVoters.forEach(node ->
+                node.getHost(SplitBrainProbe.SHARD_ID).deliverInput(replica -> replica.waiveWitnesses(otherNodeIds)));
         waitUntil(() -> initialVoters.stream()
                 .map(node -> node.getHost(SplitBrainProbe.SHARD_ID).findStatus())
                 .noneMatch(status -> status.history().witnesses().suspended()));

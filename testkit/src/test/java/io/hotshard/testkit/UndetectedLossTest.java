@@ -2,22 +2,22 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
-import static io.hotshard.testkit.Preconditions.callSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.engine.history.WitnessStatus;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.DataLossCluster.Backup;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
- * A majority of a shard's replicas loses an acknowledged commit. In each test that is expected to fail, no record of that
- * commit survives. The passing tests differ only in nodeCount or delayMs, so that one does.
+ * A majority of a shard's replicas loses an acknowledged commit. Each pair of tests differs only in nodeCount or delayMs,
+ * and so shows one limit of the detection. The reads come from a client that has not seen the commit.
  */
 final class UndetectedLossTest {
     private static final int SHARD_ID = 0;
@@ -35,9 +35,8 @@ final class UndetectedLossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the nodes equal those of a new cluster", withExceptions = AssertionFailedError.class)
-    void servesNoEmptyStateIfMarkersCreateAllNodesAgain() {
-        assertEquals(0, callSetup(() -> countMissingIncrementsAfterFormat(3)));
+    void servesEmptyStateIfMarkersCreateAllNodesAgain() {
+        assertEquals(1, countMissingIncrementsAfterFormat(3));
     }
 
     @Test
@@ -46,28 +45,27 @@ final class UndetectedLossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a busy leader reports only every 250 ms", withExceptions = AssertionFailedError.class)
-    void servesNoOldStateIfBusyShardLosesUnreportedCommit() {
-        assertEquals(0, callSetup(() -> countMissingIncrementsAfterRestore(7, 0)));
+    void servesOldStateIfBusyShardLosesUnreportedCommit() {
+        assertEquals(1, countMissingIncrementsAfterRestore(7, 0));
     }
 
     @Test
-    @ExpectedToFail(value = "the nodes equal those after a power loss", withExceptions = AssertionFailedError.class)
-    void servesNoOldStateIfAllWitnessesAreRestored() {
-        assertEquals(0, callSetup(() -> countMissingIncrementsAfterRestore(3, SETTLING_MS)));
+    void servesOldStateIfAllWitnessesAreRestored() {
+        assertEquals(1, countMissingIncrementsAfterRestore(3, SETTLING_MS));
     }
 
     @Test
     void reportsReturningFollowerThatRecordedLostCommit() {
-        assertTrue(reportsReturningFollower(100));
+        assertFalse(
+                getStatusOfReturningFollower(100).replica().conflictingNodeIds().isEmpty());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without a record of the commit index, the entry equals an uncommitted one",
-            withExceptions = AssertionFailedError.class)
     void reportsReturningFollowerThatStoppedRightAfterLostCommit() {
-        assertTrue(callSetup(() -> reportsReturningFollower(0)), "no replica reports the two histories");
+        ShardStatus status = getStatusOfReturningFollower(0);
+
+        assertEquals(1, status.abandonedLogFiles().size(), status::toString);
+        assertTrue(status.replica().verified());
     }
 
     private static long countMissingIncrementsAfterFormat(int nodeCount) {
@@ -102,7 +100,7 @@ final class UndetectedLossTest {
                 .toList();
     }
 
-    /** Returns acknowledgedCount minus the counter's value, or 0 if the shard gives no result. */
+    /** Returns acknowledgedCount minus the counter's value, or 0 if the shard reports the loss and gives no result. */
     private static long countMissingIncrements(RestorableCluster test, long acknowledgedCount) {
         test.cluster.runFor(SETTLING_MS);
         Command command = new Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), "");
@@ -110,11 +108,18 @@ final class UndetectedLossTest {
                         test.cluster, READ, command, test.cluster.getRequests().createRequestId(INCREMENT))
                 .sendTo(test.cluster.getShard(SHARD_ID).findLeader());
         test.cluster.runFor(100);
+        WitnessStatus witnesses = test.cluster
+                .getShard(SHARD_ID)
+                .findLeader()
+                .findStatus()
+                .history()
+                .witnesses();
+        assertEquals(call.hasResult(), witnesses.conflictingNodeIds().isEmpty(), witnesses::toString);
         return call.hasResult() ? acknowledgedCount - call.awaitCount() : 0;
     }
 
     /** Stops the replicas delayMs after a commit, recovers from the one that lacks it, and starts the other follower. */
-    private static boolean reportsReturningFollower(int delayMs) {
+    private static ShardStatus getStatusOfReturningFollower(int delayMs) {
         ClusterOptions options = new ClusterOptions(
                 3, 1, 3, 1, 0.2, 0.2, ClusterOptions.createUnreplicated(1).shardOptions());
         try (DataLossCluster scenario = new DataLossCluster(1, options)) {
@@ -135,9 +140,7 @@ final class UndetectedLossTest {
             scenario.cluster.runFor(SETTLING_MS);
             followers.getFirst().openReplica();
             scenario.cluster.runFor(SETTLING_MS);
-            return hosts.stream()
-                    .anyMatch(host ->
-                            !host.findStatus().replica().conflictingNodeIds().isEmpty());
+            return followers.getFirst().findStatus();
         }
     }
 }

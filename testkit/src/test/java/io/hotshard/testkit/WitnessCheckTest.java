@@ -1,23 +1,27 @@
 package io.hotshard.testkit;
 
+import static io.hotshard.engine.history.WitnessCheckState.AWAITING_WITNESSES;
+import static io.hotshard.engine.history.WitnessCheckState.CHECKED;
 import static io.hotshard.testkit.CounterApplication.READ;
-import static io.hotshard.testkit.Preconditions.callSetup;
-import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.engine.history.WitnessStatus;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.replication.Terms;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +30,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Seven nodes are the witnesses of one shard, which has replicas on three of them. Times are simulated. */
 final class WitnessCheckTest {
@@ -37,7 +39,7 @@ final class WitnessCheckTest {
     /** Exceeds an election, the timeout for a witness's reply, and the interval of its file's writes. */
     private static final int SETTLING_MS = 5_000;
 
-    private static final int START_TIMEOUT_MS = 30_000;
+    private static final int LONG_OUTAGE_MS = 120_000;
 
     /** Each call takes one ID, and its batch another. */
     private static final int UNREPORTED_CALL_COUNT = (int) ShardMetadata.RESERVED_ID_COUNT;
@@ -149,17 +151,16 @@ final class WitnessCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the wait for the witnesses ends after 30 s", withExceptions = AssertionFailedError.class)
     void servesNoOldStateWhileAllWitnessesOfLossAreDown() {
         List<DiskImage> copies = test.copyDisks();
-        runSetup(this::incrementCounter);
+        incrementCounter();
         test.cluster.runFor(SETTLING_MS);
         crashNodes(otherNodeIds);
 
         restoreShardNodes(copies);
-        test.cluster.runFor(START_TIMEOUT_MS);
+        test.cluster.runFor(LONG_OUTAGE_MS);
 
-        assertEquals(List.of(), callSetup(this::readCounter), "the counter, whose acknowledged value is 1");
+        assertEquals(List.of(), readCounter(), "the counter, whose acknowledged value is 1");
     }
 
     @Test
@@ -179,7 +180,7 @@ final class WitnessCheckTest {
         crashNodes(otherNodeIds);
 
         getLeader().getNode().crashProcess(false);
-        test.cluster.runFor(START_TIMEOUT_MS + SETTLING_MS);
+        test.cluster.runFor(LONG_OUTAGE_MS + SETTLING_MS);
 
         assertEquals(List.of(), readCounter());
     }
@@ -231,8 +232,8 @@ final class WitnessCheckTest {
         test.cluster.runFor(SETTLING_MS);
         crashNodes(otherNodeIds);
         restoreShardNodes(copies);
-        test.cluster.runFor(START_TIMEOUT_MS);
-        assertEquals(new WitnessStatus(false, true, otherNodeIds, List.of()), getStatus());
+        declareDestroyed(otherNodeIds);
+        assertEquals(WitnessStatus.NONE, getStatus());
 
         startNodes(otherNodeIds.subList(0, 1));
 
@@ -247,7 +248,7 @@ final class WitnessCheckTest {
         test.cluster.runFor(SETTLING_MS);
         crashNodes(otherNodeIds);
         restoreShardNodes(copies);
-        test.cluster.runFor(START_TIMEOUT_MS);
+        declareDestroyed(otherNodeIds);
         sendIdCall().awaitResult();
         getLeader().getNode().crashProcess(false);
         test.cluster.runFor(SETTLING_MS);
@@ -279,7 +280,7 @@ final class WitnessCheckTest {
         incrementCounter();
         test.cluster.runFor(SETTLING_MS);
 
-        assertEquals(new WitnessStatus(false, false, List.of(), List.of(witnessNodeId)), getStatus());
+        assertEquals(new WitnessStatus(CHECKED, List.of(), List.of(), List.of(witnessNodeId)), getStatus());
         assertEquals(List.of(2L), readCounter());
         test.restoreNode(witnessNodeId, copies.get(witnessNodeId));
         test.cluster.runFor(SETTLING_MS);
@@ -300,27 +301,141 @@ final class WitnessCheckTest {
 
         restoreShardNodes(copies);
 
-        assertEquals(new WitnessStatus(true, true, List.of(), List.of()), getStatus());
+        test.cluster.runFor(LONG_OUTAGE_MS);
+        assertEquals(new WitnessStatus(AWAITING_WITNESSES, List.of(), List.of(1), List.of()), getStatus());
         assertEquals(List.of(), readCounter());
     }
 
-    @ParameterizedTest(name = "deadNodeCount={0}")
-    @CsvSource({"0, 0, 100", "1, 1900, 2100", "2, 29900, 30100", "4, 29900, 30100"})
-    void boundsWaitAfterPowerLoss(int deadNodeCount, long minWaitMs, long maxWaitMs) {
+    @Test
+    void waitsOneRoundTripAfterPowerLoss() {
         incrementCounter();
-        List<Integer> deadNodeIds = otherNodeIds.subList(0, deadNodeCount);
-        test.cluster.getNodes().forEach(node -> node.crashProcess(true));
-        test.cluster.getNodes().stream()
-                .filter(node -> !deadNodeIds.contains(node.getNodeId()))
-                .forEach(SimulatedNode::startProcess);
+
+        restartAllNodesBut(List.of());
 
         long waitMs = measureWaitMs();
-
-        assertTrue(waitMs >= minWaitMs && waitMs <= maxWaitMs, "waitMs=" + waitMs);
-        assertEquals(new WitnessStatus(false, deadNodeCount > 0, deadNodeIds, List.of()), getStatus());
+        assertTrue(waitMs <= 100, "waitMs=" + waitMs);
         assertEquals(List.of(1L), readCounter());
-        startNodes(deadNodeIds);
+    }
+
+    @ParameterizedTest(name = "deadNodeCount={0}, declared={1}")
+    @CsvSource({"1, false", "1, true", "2, false", "4, false", "4, true"})
+    void waitsAfterPowerLossUntilWitnessesReturnOrAreDeclaredDestroyed(int deadNodeCount, boolean declared) {
+        incrementCounter();
+        List<Integer> deadNodeIds = otherNodeIds.subList(0, deadNodeCount);
+        restartAllNodesBut(deadNodeIds);
+        assertWaitsFor(deadNodeIds);
+
+        if (declared) {
+            declareDestroyed(deadNodeIds);
+        } else {
+            startNodes(deadNodeIds);
+        }
+
         assertEquals(WitnessStatus.NONE, getStatus());
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    @Test
+    void keepsPartialDeclarationAcrossFailover() {
+        incrementCounter();
+        restartAllNodesBut(otherNodeIds);
+        assertWaitsFor(otherNodeIds);
+
+        declareDestroyed(otherNodeIds.subList(0, 3));
+        getLeader().getNode().crashProcess(false);
+
+        int crashedNodeId = shardNodeIds.stream()
+                .filter(nodeId -> !test.cluster.getNodes().get(nodeId).isRunning())
+                .findAny()
+                .orElseThrow();
+        List<Integer> awaitedNodeIds =
+                Stream.of(crashedNodeId, otherNodeIds.getLast()).sorted().toList();
+        assertWaitsFor(awaitedNodeIds);
+        startNodes(awaitedNodeIds);
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    /** The copies contain the declaration. */
+    @Test
+    void waitsAgainForDeclaredWitnessThatHadReturned() {
+        restartAllNodesBut(otherNodeIds);
+        assertWaitsFor(otherNodeIds);
+        List<Integer> declaredNodeIds = otherNodeIds.subList(0, 1);
+        declareDestroyed(declaredNodeIds);
+        List<DiskImage> copies = test.copyDisks();
+        startNodes(otherNodeIds);
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+
+        crashNodes(declaredNodeIds);
+        otherNodeIds.stream().skip(1).forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        restoreShardNodes(copies);
+
+        assertWaitsFor(declaredNodeIds);
+    }
+
+    @Test
+    void resumesWithoutDestroyedReplicaAndWithoutDirectory() {
+        incrementCounter();
+        List<Integer> destroyedNodeIds = Stream.concat(shardNodeIds.stream().limit(1), otherNodeIds.stream())
+                .toList();
+        restartAllNodesBut(destroyedNodeIds);
+        test.cluster.runFor(SETTLING_MS);
+
+        declareDestroyed(destroyedNodeIds);
+
+        assertNull(test.cluster.getShard(DirectoryShard.SHARD_ID).findLeader());
+        assertEquals(List.of(1L), readCounter());
+        assertEquals(0, Terms.getRecoveryEpoch(test.cluster.getShard(SHARD_ID).getTerm()));
+    }
+
+    @Test
+    void detectsLossAfterDeclarationIfSurvivingReplicasAreCopies() {
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        crashNodes(shardNodeIds);
+        shardNodeIds.stream().skip(1).forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        test.cluster.runFor(SETTLING_MS);
+
+        declareDestroyed(shardNodeIds.subList(0, 1));
+
+        assertTrue(getStatus().conflictingNodeIds().containsAll(otherNodeIds), getStatus()::toString);
+        assertEquals(List.of(), readCounter());
+    }
+
+    @Test
+    void waitsForNoRemovedNodeAfterPowerLoss() {
+        incrementCounter();
+        int removedNodeId = otherNodeIds.getFirst();
+        assertEquals("", test.runCommand(new Command.RemoveNode(removedNodeId)));
+        test.waitUntil(() -> test.getState().getNodes().get(removedNodeId).isRemoved());
+        test.cluster.runFor(SETTLING_MS);
+
+        restartAllNodesBut(List.of(removedNodeId));
+
+        long waitMs = measureWaitMs();
+        assertTrue(waitMs <= 100, "waitMs=" + waitMs);
+    }
+
+    /** The sender stands for a node that only an older directory lists as a witness. */
+    @Test
+    void ignoresContinuityOfNodeThatIsNoWitness() {
+        incrementCounter();
+        List<WitnessReport> reports = new ArrayList<>();
+        test.cluster
+                .getNetwork()
+                .setFrameFilter((_, _, frame) -> !isPositionReport(frame)
+                        || reports.add(((ControlMessage.PositionReport) ControlMessage.decodeFrame(frame)).report()));
+        restartAllNodesBut(otherNodeIds);
+        test.cluster.runFor(SETTLING_MS);
+
+        WitnessReply reply = new WitnessReply(
+                SHARD_ID, reports.getLast().position(), reports.getLast().position(), true, 0);
+        getLeader()
+                .deliverInput(replica ->
+                        replica.receiveWitnessReply(test.cluster.getNodes().size(), reply));
+
+        assertWaitsFor(otherNodeIds);
     }
 
     @Test
@@ -329,12 +444,12 @@ final class WitnessCheckTest {
         crashNodes(otherNodeIds);
         crashNodes(shardNodeIds);
         startNodes(shardNodeIds);
-        test.cluster.runFor(START_TIMEOUT_MS);
+        declareDestroyed(otherNodeIds);
 
         getLeader().getNode().crashProcess(false);
 
         assertEquals(0, measureWaitMs());
-        assertTrue(getStatus().open());
+        assertEquals(WitnessStatus.NONE, getStatus());
     }
 
     @Test
@@ -411,6 +526,27 @@ final class WitnessCheckTest {
         test.waitUntil(() -> getLeader() != null);
         test.cluster.runFor(500);
         return lostId;
+    }
+
+    private void restartAllNodesBut(List<Integer> deadNodeIds) {
+        test.cluster.getNodes().forEach(node -> node.crashProcess(true));
+        test.cluster.getNodes().stream()
+                .filter(node -> !deadNodeIds.contains(node.getNodeId()))
+                .forEach(SimulatedNode::startProcess);
+    }
+
+    /** Runs the rounds for the voters and for the witnesses. */
+    private void declareDestroyed(List<Integer> nodeIds) {
+        for (int round = 0; round < 2; round++) {
+            test.cluster.getShard(SHARD_ID).declareDestroyedNodes(nodeIds);
+            test.cluster.runFor(SETTLING_MS);
+        }
+    }
+
+    private void assertWaitsFor(List<Integer> nodeIds) {
+        test.cluster.runFor(LONG_OUTAGE_MS);
+        assertEquals(new WitnessStatus(AWAITING_WITNESSES, nodeIds, List.of(), List.of()), getStatus());
+        assertEquals(List.of(), readCounter());
     }
 
     private void loseIncrement() {

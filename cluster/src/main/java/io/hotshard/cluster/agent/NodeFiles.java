@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.HistoryPosition;
@@ -149,10 +150,6 @@ final class NodeFiles {
     }
 
     void deleteReplicaFiles(int shardId) throws IOException {
-        FileSystem replicaFiles = host.getReplicaFiles(shardId);
-        for (String name : replicaFiles.listFiles()) {
-            replicaFiles.deleteFile(name);
-        }
-        replicaFiles.syncDirectory();
+        ShardReplica.deleteFiles(host.getReplicaFiles(shardId));
     }
 }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The HISTORY system table. A row holds a {@link HistoryPosition}, a {@link CheckedTimeline} or an {@link AcceptedLoss}. */
+/** The HISTORY system table. A row holds a {@link HistoryPosition}, a {@link LoggedCheck} or an {@link AcceptedLoss}. */
 final class HistoryTable {
     /** A row's first key is the ordinal of its kind. */
     enum RowKind {
@@ -23,22 +23,23 @@ final class HistoryTable {
         CONFLICT,
         /** By node ID: this shard's lost history that this witness has recorded. */
         WITNESS_CONFLICT,
-        /** At key 0. */
+        /** Unused: b781a51f stored its witness check here, and an upgrade starts a new timeline. */
         CHECKED_TIMELINE,
         /** By shard ID. */
         ACCEPTED_LOSS,
         /** By term: the position after which it allocated its IDs. An earlier release wrote none. */
-        TERM_START
+        TERM_START,
+        /** At key 0. */
+        WITNESS_CHECK
     }
 
     /**
-     * The latest timeline in which the shard has stopped waiting for its witnesses, or was created or recovered.
+     * The progress of the {@link WitnessCheck}, which a later leader in the same timeline continues.
      *
-     * @param isWaiting whether the wait that follows a creation or a recovery has yet to end
-     * @param isOpen whether answers are missing
-     * @param resumeLastId the ID counter when the shard last resumed in a way that can lose commits
+     * @param resumeLastId the ID counter when the shard last began to serve after it may have lost commits
+     * @param destroyedNodeIds the witnesses that an operator has declared destroyed during the present wait
      */
-    record CheckedTimeline(long timelineId, boolean isWaiting, boolean isOpen, long resumeLastId) {}
+    record LoggedCheck(long timelineId, WitnessCheckState state, long resumeLastId, List<Integer> destroyedNodeIds) {}
 
     private final EffectWriter effects;
     private final ByteWriter scratch = new ByteWriter();
@@ -54,15 +55,15 @@ final class HistoryTable {
     }
 
     @Nullable
-    CheckedTimeline readCheckedTimeline() {
-        ByteReader row = readRow(RowKind.CHECKED_TIMELINE, 0);
-        return row == null ? null : Codecs.getCodec(CheckedTimeline.class).decode(row);
+    LoggedCheck readWitnessCheck() {
+        ByteReader row = readRow(RowKind.WITNESS_CHECK, 0);
+        return row == null ? null : Codecs.getCodec(LoggedCheck.class).decode(row);
     }
 
-    void writeCheckedTimeline(CheckedTimeline timeline) {
+    void writeWitnessCheck(LoggedCheck check) {
         scratch.clear();
-        Codecs.getCodec(CheckedTimeline.class).encode(timeline, scratch);
-        effects.putSystemRow(SystemTables.HISTORY, RowKind.CHECKED_TIMELINE.ordinal(), 0, scratch);
+        Codecs.getCodec(LoggedCheck.class).encode(check, scratch);
+        effects.putSystemRow(SystemTables.HISTORY, RowKind.WITNESS_CHECK.ordinal(), 0, scratch);
     }
 
     @Nullable

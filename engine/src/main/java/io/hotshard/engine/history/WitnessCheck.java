@@ -1,16 +1,24 @@
 package io.hotshard.engine.history;
 
+import static io.hotshard.engine.history.WitnessCheckState.AWAITING_WITNESSES;
+import static io.hotshard.engine.history.WitnessCheckState.CHECKED;
+import static io.hotshard.engine.history.WitnessCheckState.LOSS_DETECTED;
+import static io.hotshard.engine.history.WitnessCheckState.NEW_HISTORY;
+
 import io.hotshard.engine.batch.CommitPipeline;
-import io.hotshard.engine.history.HistoryTable.CheckedTimeline;
+import io.hotshard.engine.batch.IdEpochs;
+import io.hotshard.engine.history.HistoryTable.LoggedCheck;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import io.hotshard.protocol.HistoryPosition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,16 +26,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares a leader's history with the positions that the witnesses have recorded. A shard that lacks one serves nothing
  * until it is recovered. A shard that has resumed without a verified majority may have been restored from copies, so it
- * also waits for the answers, for a bounded time. journal/design/shard-history.md gives the argument.
+ * first needs the answer of a continuous witness, or of every witness that an operator has not declared destroyed.
+ * journal/design/shard-history.md gives the argument.
  */
 public final class WitnessCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(WitnessCheck.class);
 
-    /** The time within which a running witness is expected to answer. */
-    private static final long REPLY_TIMEOUT_NS = 2_000_000_000L;
-
-    /** The wait for witnesses that are down, if they may be all that was not restored. */
-    private static final long START_TIMEOUT_NS = 30_000_000_000L;
+    /** How long the shard waits for answers that it does not need, since any of them can show a loss. */
+    private static final long OPTIONAL_REPLY_TIMEOUT_NS = 2_000_000_000L;
 
     private static final long UNKNOWN_ID = Long.MAX_VALUE;
 
@@ -37,26 +43,23 @@ public final class WitnessCheck {
     private final CommitPipeline pipeline;
     private final Witnesses witnesses;
     private final WitnessReporter reporter;
+    private final Set<Integer> continuousNodeIds = new HashSet<>();
+    private final NavigableSet<Integer> destroyedNodeIds = new TreeSet<>();
     private final NavigableSet<Integer> conflictingNodeIds = new TreeSet<>();
-
     /** A deposed leader lacks its successor's history too, so only the commit of a conflict proves a loss. */
     private final NavigableSet<Integer> committedConflictNodeIds = new TreeSet<>();
-
     /** The witnesses of a second history that began after this shard last resumed, and whether a quorum has confirmed that. */
     private final NavigableMap<Integer, Boolean> forkConfirmationsByNodeId = new TreeMap<>();
 
-    private @Nullable CheckedTimeline loggedTimeline;
-
-    /** See {@link CheckedTimeline}. */
+    private WitnessCheckState state;
+    private @Nullable LoggedCheck loggedCheck;
+    /** See {@link LoggedCheck}. */
     private long resumeLastId = UNKNOWN_ID;
-
     /** When this leader became able to send reports. */
     private long startNs;
 
-    private boolean isOpen;
-    private boolean isWaiting;
-    private boolean hasContinuousWitness;
     private long minDirectoryVersion;
+    private List<Integer> awaitedShardIds = List.of();
 
     WitnessCheck(
             int shardId,
@@ -81,26 +84,28 @@ public final class WitnessCheck {
                 committedConflictNodeIds.add(nodeId);
             }
         }
-        loggedTimeline = table.readCheckedTimeline();
-        if (witnesses.getNodeIds().isEmpty()) {
-            logTimeline(timelineId);
+        loggedCheck = table.readWitnessCheck();
+        if (!conflictingNodeIds.isEmpty()) {
+            state = LOSS_DETECTED;
+        } else if (witnesses.getNodeIds().isEmpty()) {
+            state = CHECKED;
         } else if (localHistory.isFirstTerm() || localHistory.startsRecoveryEpoch()) {
             // The replies show a shard that was created again, and the IDs that a recovered one has lost.
-            isWaiting = true;
-            logTimeline(timelineId);
-        } else if (loggedTimeline != null && loggedTimeline.timelineId() == timelineId) {
-            isWaiting = loggedTimeline.isWaiting();
-            isOpen = loggedTimeline.isOpen();
-            resumeLastId = loggedTimeline.resumeLastId();
+            state = NEW_HISTORY;
+        } else if (loggedCheck != null && loggedCheck.timelineId() == timelineId) {
+            state = loggedCheck.state();
+            resumeLastId = loggedCheck.resumeLastId();
+            destroyedNodeIds.addAll(loggedCheck.destroyedNodeIds());
         } else {
-            isWaiting = true;
-            isOpen = true;
+            state = AWAITING_WITNESSES;
         }
+        checkInvariants();
+        logProgress(timelineId);
     }
 
     /** Returns whether the shard must serve nothing. */
     public boolean isSuspended() {
-        return isWaiting || !conflictingNodeIds.isEmpty();
+        return state != CHECKED;
     }
 
     public void handleReply(int nodeId, WitnessReply reply, long directoryVersion) {
@@ -120,32 +125,48 @@ public final class WitnessCheck {
         }
         forkConfirmationsByNodeId.remove(nodeId);
         if (!reporter.hasAnswered(nodeId)) {
-            hasContinuousWitness |= reply.isContinuous();
             minDirectoryVersion = Math.max(minDirectoryVersion, reply.directoryVersion());
+            if (reply.isContinuous()) {
+                continuousNodeIds.add(nodeId);
+            }
         }
-        reporter.confirmRecord(nodeId, recorded, isChecked(), directoryVersion);
+        reporter.confirmRecord(nodeId, recorded, state == CHECKED, directoryVersion);
     }
 
-    /** Evaluates the answers. areRangesConfirmed is whether every shard to which the directory assigns a range of this one has answered. */
-    public void continueCheck(long timelineId, long directoryVersion, BooleanSupplier areRangesConfirmed, long nowNs) {
+    /**
+     * Ends the present wait for the witnesses among nodeIds, which an operator has declared destroyed. They still get
+     * reports, so one that returns with a lost position stops the shard, and a later wait includes them again.
+     */
+    public void waiveWitnesses(List<Integer> nodeIds) {
+        if (state == AWAITING_WITNESSES) {
+            destroyedNodeIds.addAll(nodeIds);
+        }
+    }
+
+    /** Evaluates the answers. unconfirmedShardIds supplies {@link WitnessStatus#awaitedShardIds}. */
+    public void continueCheck(
+            long timelineId, long directoryVersion, Supplier<List<Integer>> unconfirmedShardIds, long nowNs) {
         if (!localHistory.isTermStarted()) {
             startNs = nowNs;
             return;
         }
-        resumeLastId = Math.min(resumeLastId, localHistory.getLastId());
-        if (isWaiting || isOpen) {
-            evaluateAnswers(directoryVersion >= minDirectoryVersion && areRangesConfirmed.getAsBoolean(), nowNs);
+        if (state.isWaiting()) {
+            awaitedShardIds = unconfirmedShardIds.get();
+            if (canEndWait(directoryVersion, nowNs)) {
+                transitionTo(CHECKED);
+            }
         }
-        if (!isWaiting) {
-            // A timeline that starts during this term has lost nothing, since this leader has every commit.
-            logTimeline(timelineId);
+        if (state == CHECKED) {
+            resumeLastId = Math.min(resumeLastId, localHistory.getLastId());
         }
+        // A timeline that starts during this term has lost nothing, since this leader has every commit.
+        logProgress(timelineId);
     }
 
     /** Must follow each release of committed batches, so that a witness learns of a commit when its clients do. */
     public void sendDueReports(long directoryVersion, long nowNs) {
         if (localHistory.isTermStarted()) {
-            reporter.sendDueReports(isChecked(), directoryVersion, nowNs);
+            reporter.sendDueReports(state == CHECKED, directoryVersion, nowNs);
         }
     }
 
@@ -155,53 +176,63 @@ public final class WitnessCheck {
                 .filter(Map.Entry::getValue)
                 .map(Map.Entry::getKey)
                 .forEach(nodeIds::add);
-        return new WitnessStatus(
-                isSuspended(), isOpen, isOpen ? listAwaitedNodeIds() : List.of(), List.copyOf(nodeIds));
+        return state == AWAITING_WITNESSES
+                ? new WitnessStatus(state, listAwaitedNodeIds(), awaitedShardIds, List.of())
+                : new WitnessStatus(state, List.of(), List.of(), List.copyOf(nodeIds));
     }
 
-    private boolean isChecked() {
-        return !isOpen && !isSuspended();
-    }
-
-    private void evaluateAnswers(boolean areRangesConfirmed, long nowNs) {
-        List<Integer> awaitedNodeIds = listAwaitedNodeIds();
-        boolean isReplyOverdue = nowNs - startNs >= REPLY_TIMEOUT_NS;
-        if (areRangesConfirmed && (awaitedNodeIds.isEmpty() || (isReplyOverdue && hasContinuousWitness))) {
-            isOpen = false;
-            isWaiting = false;
-        } else if (isWaiting && isReplyOverdue) {
-            // One node is no majority of a shard to which a range has moved. A new shard has no open check.
-            boolean canResume = !isOpen || (areRangesConfirmed && awaitedNodeIds.size() == 1);
-            isWaiting = !canResume && nowNs - startNs < START_TIMEOUT_NS;
-            if (!isWaiting && isOpen && !isSuspended()) {
-                LOGGER.warn(
-                        "shardId={} resumes with an incomplete check for lost commits; awaitedNodeIds={}",
-                        shardId,
-                        awaitedNodeIds);
-            }
+    private boolean canEndWait(long directoryVersion, long nowNs) {
+        boolean areRangesConfirmed = directoryVersion >= minDirectoryVersion && awaitedShardIds.isEmpty();
+        if (areRangesConfirmed && listAwaitedNodeIds().isEmpty()) {
+            return true;
         }
+        return nowNs - startNs >= OPTIONAL_REPLY_TIMEOUT_NS
+                && (state == NEW_HISTORY || (areRangesConfirmed && hasContinuousWitness()));
+    }
+
+    /** A node that only a restored, older directory lists as a witness has missed the reports since it ceased to be one. */
+    private boolean hasContinuousWitness() {
+        return witnesses.getNodeIds().stream().anyMatch(continuousNodeIds::contains);
     }
 
     private List<Integer> listAwaitedNodeIds() {
         return witnesses.getNodeIds().stream()
-                .filter(nodeId -> !reporter.hasAnswered(nodeId)
-                        && !conflictingNodeIds.contains(nodeId)
-                        && !forkConfirmationsByNodeId.containsKey(nodeId))
+                .filter(nodeId -> !reporter.hasAnswered(nodeId) && !destroyedNodeIds.contains(nodeId))
                 .sorted()
                 .toList();
     }
 
-    private void logTimeline(long timelineId) {
-        CheckedTimeline timeline = new CheckedTimeline(timelineId, isWaiting, isOpen, resumeLastId);
-        if (!timeline.equals(loggedTimeline)) {
-            loggedTimeline = timeline;
-            table.writeCheckedTimeline(loggedTimeline);
+    private void transitionTo(WitnessCheckState nextState) {
+        if (!state.allowsTransitionTo(nextState)) {
+            throw new IllegalStateException(
+                    "the witness check of shardId=" + shardId + " cannot go from " + state + " to " + nextState);
+        }
+        state = nextState;
+        destroyedNodeIds.clear();
+        checkInvariants();
+    }
+
+    private void checkInvariants() {
+        if ((state == LOSS_DETECTED) == conflictingNodeIds.isEmpty()
+                || (state != AWAITING_WITNESSES && !destroyedNodeIds.isEmpty())
+                || (state.isWaiting() && resumeLastId != UNKNOWN_ID)) {
+            throw new IllegalStateException("the witness check of shardId=" + shardId + " has state=" + state
+                    + " with conflictingNodeIds=" + conflictingNodeIds + ", destroyedNodeIds=" + destroyedNodeIds
+                    + " and resumeLastId=" + resumeLastId);
+        }
+    }
+
+    private void logProgress(long timelineId) {
+        LoggedCheck check = new LoggedCheck(timelineId, state, resumeLastId, List.copyOf(destroyedNodeIds));
+        if (!check.equals(loggedCheck)) {
+            loggedCheck = check;
+            table.writeWitnessCheck(check);
         }
     }
 
     /** IDs follow the clocks, so a later position was not lost in this shard's last restart. Copies of it have committed that. */
     private void handleMissingPosition(int nodeId, HistoryPosition position) {
-        if (isWaiting || position.lastId() <= resumeLastId) {
+        if (isSuspended() || IdEpochs.getCounter(position.lastId()) <= IdEpochs.getCounter(resumeLastId)) {
             logConflict(nodeId, position);
         } else if (forkConfirmationsByNodeId.putIfAbsent(nodeId, false) == null) {
             reporter.forgetRecord(nodeId);
@@ -211,6 +242,7 @@ public final class WitnessCheck {
 
     private void logConflict(int nodeId, HistoryPosition lostPosition) {
         conflictingNodeIds.add(nodeId);
+        transitionTo(LOSS_DETECTED);
         table.writePosition(RowKind.WITNESS_CONFLICT, nodeId, lostPosition);
         pipeline.runAfterCommit(() -> {
             committedConflictNodeIds.add(nodeId);

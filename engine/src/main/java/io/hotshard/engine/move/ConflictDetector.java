@@ -66,12 +66,14 @@ final class ConflictDetector {
         return List.copyOf(shardIds);
     }
 
-    /** Returns whether this leader has the claims of every shard to which the directory assigns one of its ranges. */
-    boolean areRangesConfirmed() {
+    /** Returns the shards to which the directory assigns one of this shard's ranges, and whose claims this leader lacks. */
+    List<Integer> listUnconfirmedShardIds() {
         return ownership.findPublishedOwnerShardIds().stream()
                 .filter(ownerShardId ->
                         ownerShardId != shardId && ownerShardId >= 0 && ownership.isKnownShard(ownerShardId))
-                .allMatch(answeredShardIds::contains);
+                .filter(ownerShardId -> !answeredShardIds.contains(ownerShardId))
+                .distinct()
+                .toList();
     }
 
     long getNextCheckNs() {

@@ -87,9 +87,9 @@ public final class Moves {
         ownership.setSuspended(suspended);
     }
 
-    /** See {@link ConflictDetector#areRangesConfirmed}. A recovery compares all claims itself. */
-    public boolean areRangesConfirmed() {
-        return ownership.isRecovering() || conflicts.areRangesConfirmed();
+    /** See {@link ConflictDetector#listUnconfirmedShardIds}. A recovery compares all claims itself. */
+    public List<Integer> listUnconfirmedShardIds() {
+        return ownership.isRecovering() ? List.of() : conflicts.listUnconfirmedShardIds();
     }
 
     public void rebuildStream(ShardLink link) {

@@ -10,6 +10,7 @@ import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.recovery.RecoveryStep;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.NodeHttpClient.Response;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects and administers a cluster through its nodes' HTTP ports. Methods block. Thread-safe. */
@@ -163,23 +165,18 @@ public final class AdminClient {
                 .queuedCallCount();
     }
 
-    /** Lets the replica of shardId on nodeId count as verified without proof. Acknowledged transactions can be lost. */
-    public void forceVerification(int nodeId, int shardId) throws IOException {
-        postCommand(nodeId, AdminPaths.FORCE_VERIFICATION + "?shardId=" + shardId);
-    }
-
-    public void cancelForcedVerification(int nodeId, int shardId) throws IOException {
-        postCommand(nodeId, AdminPaths.CANCEL_FORCED_VERIFICATION + "?shardId=" + shardId);
-    }
-
-    /** Makes the incomplete replica of shardId on nodeId reopen empty. It keeps its files under other names. */
-    public void abandonReplica(int nodeId, int shardId) throws IOException {
-        postCommand(nodeId, AdminPaths.ABANDON_REPLICA + "?shardId=" + shardId);
-    }
-
-    /** Forces the replica of shardId on nodeId among the voters that its node's copy of the directory lists. */
-    public void adoptVoters(int nodeId, int shardId) throws IOException {
-        postCommand(nodeId, AdminPaths.ADOPT_VOTERS + "?shardId=" + shardId);
+    public void runRecoveryStep(RecoveryStep step) throws IOException {
+        String path = switch (step.action()) {
+            case ABANDON_REPLICA -> AdminPaths.ABANDON_REPLICA;
+            case CANCEL_FORCED_VERIFICATION -> AdminPaths.CANCEL_FORCED_VERIFICATION;
+            case FORCE_VERIFICATION -> AdminPaths.FORCE_VERIFICATION;
+            case ADOPT_VOTERS -> AdminPaths.ADOPT_VOTERS;
+            case WAIVE_VOTERS -> AdminPaths.WAIVE_VOTERS;
+            case WAIVE_WITNESSES -> AdminPaths.WAIVE_WITNESSES;
+        };
+        String nodeIds = step.waivedNodeIds().stream().map(String::valueOf).collect(Collectors.joining(","));
+        postCommand(
+                step.nodeId(), path + "?shardId=" + step.shardId() + (nodeIds.isEmpty() ? "" : "&nodeIds=" + nodeIds));
     }
 
     /** Makes shardId, which nodeId leads, continue without the lost history on which other shards depend. */

@@ -17,6 +17,8 @@ public final class AdminPaths {
     public static final String ABANDON_REPLICA = "/v1/admin/abandon-replica";
     public static final String ACCEPT_DATA_LOSS = "/v1/admin/accept-data-loss";
 
+    public static final String WAIVE_VOTERS = "/v1/admin/waive-voters";
+    public static final String WAIVE_WITNESSES = "/v1/admin/waive-witnesses";
     /** Followed by a shard ID. */
     public static final String BACKUP = "/v1/admin/backup/";
 

@@ -66,7 +66,11 @@ final class ClusterAssessment {
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
         return new ClusterStatus(
-                Verdict.judgeCluster(shardSummaries, listNodeIdsWithoutApplication(), quarantines),
+                Verdict.judgeCluster(
+                        shardSummaries,
+                        RecoveryAdvice.describeCommand(shardSummaries, reportsByNodeId),
+                        listNodeIdsWithoutApplication(),
+                        quarantines),
                 state.getNodes().stream()
                         .filter(node -> !node.isRemoved())
                         .map(this::summarizeNode)

@@ -1,6 +1,7 @@
 package io.hotshard.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.hotshard.cluster.recovery.ReplicaSurvey;
 import io.hotshard.engine.statistics.HotPartition;
 import java.util.List;
 import java.util.function.Predicate;
@@ -94,13 +95,6 @@ public record ClusterStatus(
             List<List<Integer>> voterSets,
             List<Integer> neededNodeIds,
             @Nullable String problem) {
-        /** Returns whether nodeIds include a majority of each of voterSets. */
-        public static boolean isMajority(List<List<Integer>> voterSets, List<Integer> nodeIds) {
-            return voterSets.stream()
-                    .allMatch(
-                            voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
-        }
-
         @JsonProperty
         public boolean healthy() {
             return health.isFullyReplicated();
@@ -141,7 +135,7 @@ public record ClusterStatus(
 
         /** Returns whether the replicas that meet condition are a majority of the voters. */
         public boolean hasMajority(Predicate<ReplicaSummary> condition) {
-            return isMajority(voterSets, selectNodeIds(condition));
+            return ReplicaSurvey.isMajority(voterSets, selectNodeIds(condition));
         }
     }
 

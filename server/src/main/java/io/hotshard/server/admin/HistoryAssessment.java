@@ -51,16 +51,16 @@ final class HistoryAssessment {
                             + " have witnessed, so it serves nothing; restore later copies, or see 'hotshard recover --shard "
                             + shard.shardId() + "'");
         }
-        if (!witnesses.open() && !witnesses.suspended()) {
+        if (!witnesses.suspended()) {
             return shard;
         }
-        return shard.withProblem(
-                witnesses.suspended() ? Health.UNAVAILABLE : Health.DEGRADED,
-                (witnesses.suspended() ? "waiting for" : "serving without")
-                        + " the check for lost commits after a restart"
-                        + (witnesses.awaitedNodeIds().isEmpty()
-                                ? ""
-                                : ", which needs nodes " + witnesses.awaitedNodeIds() + "; start or remove them"));
+        String problem = "waiting for the check for lost commits after a restart";
+        if (!witnesses.awaitedNodeIds().isEmpty()) {
+            problem += ", which needs an answer from nodes " + witnesses.awaitedNodeIds();
+        } else if (!witnesses.awaitedShardIds().isEmpty()) {
+            problem += ", which needs an answer from " + formatShardIds(witnesses.awaitedShardIds());
+        }
+        return shard.withProblem(Health.UNAVAILABLE, problem);
     }
 
     private ShardSummary addPeerProblem(ShardSummary shard, ShardStatus leader) {

@@ -4,10 +4,10 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.recovery.ReplicaSurvey;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.scheduling.FailingCalls;
-import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
@@ -40,7 +40,7 @@ final class ShardAssessment {
                 && !shard.isDirectory()
                 && shard.ranges().isEmpty();
         this.reportsByNodeId = reportsByNodeId;
-        this.voterSets = findVoterSets(shard.replicas());
+        this.voterSets = ReplicaSurvey.findVoterSets(shard.replicas(), this::findReplicaReport);
         List<Integer> replicaNodeIds = Stream.concat(
                         shard.replicas().getNodeIds().stream(),
                         voterSets.stream().flatMap(List::stream))
@@ -168,6 +168,17 @@ final class ShardAssessment {
                     Health.WARNING, Verdict.FAILING_CALLS + calls.callCount() + " (" + calls.lastError() + ")");
         }
         for (ReplicaSummary replica : replicas.reversed()) {
+            List<String> fileNames = findReplicaReport(replica.nodeId())
+                    .map(ShardStatus::abandonedLogFiles)
+                    .orElse(List.of());
+            if (!fileNames.isEmpty()) {
+                summary = summary.withProblem(
+                        Health.WARNING,
+                        "node " + replica.nodeId()
+                                + " has kept possibly committed log entries that the shard resumed without,"
+                                + " as " + fileNames + " in its directory shard-" + shardId
+                                + "; move or delete those files to end this warning");
+            }
             if (!replica.verified() || !replica.caughtUp()) {
                 summary = summary.withProblem(Health.DEGRADED, describeDegradedReplica(replica));
             }
@@ -382,33 +393,10 @@ final class ShardAssessment {
     }
 
     private boolean isMajority(List<Integer> nodeIds) {
-        return ShardSummary.isMajority(voterSets, nodeIds);
+        return ReplicaSurvey.isMajority(voterSets, nodeIds);
     }
 
     private boolean isVoter(int nodeId) {
         return voterSets.stream().anyMatch(voters -> voters.contains(nodeId));
-    }
-
-    /** The directory has only the intended voters, and its cached copy can be stale, so the replicas are asked. */
-    private List<List<Integer>> findVoterSets(ReplicaSet replicaSet) {
-        return replicaSet.getNodeIds().stream()
-                .flatMap(nodeId -> findReplicaReport(nodeId).stream())
-                .map(status -> status.replica().membership())
-                .filter(membership -> !membership.voterNodeIds().isEmpty())
-                .max(Comparator.comparingLong(MembershipStatus::index))
-                .filter(membership -> !isObsolete(membership, replicaSet))
-                .map(MembershipStatus::listVoterSets)
-                .orElse(List.of(replicaSet.voterNodeIds()));
-    }
-
-    /** Returns whether the directory has completed a later change, and too few of the former voters still run a replica. */
-    private boolean isObsolete(MembershipStatus membership, ReplicaSet replicaSet) {
-        List<Integer> openNodeIds = membership.listVoterSets().stream()
-                .flatMap(List::stream)
-                .filter(nodeId -> findReplicaReport(nodeId).isPresent())
-                .toList();
-        return replicaSet.isStable()
-                && membership.committedVersion() < replicaSet.version()
-                && !ShardSummary.isMajority(membership.listVoterSets(), openNodeIds);
     }
 }

@@ -5,6 +5,7 @@ import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -42,7 +43,10 @@ public record Verdict(Health health, String summary, List<String> problems) {
 
     /** shards includes the directory. */
     static Verdict judgeCluster(
-            List<ShardSummary> shards, List<Integer> nodeIdsWithoutApplication, List<String> quarantines) {
+            List<ShardSummary> shards,
+            Optional<String> recoveryAdvice,
+            List<Integer> nodeIdsWithoutApplication,
+            List<String> quarantines) {
         Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);
         Stream<String> shardProblems = shards.stream()
                 .filter(shard -> shard.problem() != null)
@@ -53,7 +57,7 @@ public record Verdict(Health health, String summary, List<String> problems) {
         Stream<String> nodeProblems = nodeIdsWithoutApplication.stream()
                 .map(nodeId -> "node " + nodeId + " has yet to get the application, so it neither leads nor forwards"
                         + " calls; if this lasts, see its log");
-        List<String> problems = Stream.of(shardProblems, nodeProblems, quarantines.stream())
+        List<String> problems = Stream.of(shardProblems, recoveryAdvice.stream(), nodeProblems, quarantines.stream())
                 .flatMap(Function.identity())
                 .toList();
         if (shardHealth.isFullyReplicated() && !nodeIdsWithoutApplication.isEmpty()) {

@@ -6,7 +6,6 @@ import io.hotshard.storage.disk.OptionalReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedLog implements Log, AutoCloseable {
     private static final byte[] NO_PAYLOAD = {};
+    private static final int SUFFIX_READ_BYTES = 1 << 20;
 
     /** One step of a log task. */
     @FunctionalInterface
@@ -52,6 +52,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private long evictedIndex;
 
     private long maxCompactionIndex = Long.MAX_VALUE;
+
+    /** The file of the last call of {@link #keepSuffix}, and the last one that has become durable. */
+    private String queuedSuffixName = "";
+
+    private String durableSuffixName = "";
 
     private List<Write> queuedWrites = new ArrayList<>();
     private List<Runnable> queuedCallbacks = new ArrayList<>();
@@ -123,15 +128,6 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** Returns whether a closed log lacks its first entries, and so needs a checkpoint. Blocks. */
     public static boolean hasCompactedPrefix(FileSystem files) throws IOException {
         return LogRecovery.hasCompactedPrefix(files);
-    }
-
-    /** Returns false if another program has removed an open log's files or their directory. Blocks. */
-    public static boolean hasSegmentFiles(FileSystem files) throws IOException {
-        try {
-            return files.listFiles().stream().anyMatch(LogFiles::isSegmentName);
-        } catch (NoSuchFileException _) {
-            return false;
-        }
     }
 
     /** Deletes the hard state of a closed log. Blocks. */
@@ -253,6 +249,34 @@ public final class SegmentedLog implements Log, AutoCloseable {
                 },
                 entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()),
                 onReadError);
+    }
+
+    @Override
+    public boolean keepSuffix(long fromIndex) {
+        LogPosition lastPosition = new LogPosition(getTerm(getLastIndex()), getLastIndex());
+        String fileName = AbandonedSuffix.formatFileName(fromIndex, lastPosition);
+        if (!fileName.equals(queuedSuffixName)) {
+            queuedSuffixName = fileName;
+            // A segment's file is reused only after a later write, so the reads find it unchanged.
+            queuedWrites.add(new AbandonedSuffix(fromIndex, lastPosition, planSuffixReads(fromIndex))::writeFile);
+            queuedCallbacks.add(() -> durableSuffixName = fileName);
+            flush();
+        }
+        return fileName.equals(durableSuffixName);
+    }
+
+    private List<Disk.Task<List<LogEntry>>> planSuffixReads(long fromIndex) {
+        List<Disk.Task<List<LogEntry>>> reads = new ArrayList<>();
+        long nextIndex = fromIndex;
+        while (nextIndex <= evictedIndex) {
+            SegmentRead read =
+                    SegmentRead.planRead(index.findSegment(nextIndex), nextIndex, evictedIndex, SUFFIX_READ_BYTES);
+            reads.add(read::readEntries);
+            nextIndex += read.startOffsets().length;
+        }
+        List<LogEntry> cachedEntries = collectCachedEntries(nextIndex, AbandonedSuffix.MAX_TOTAL_BYTES);
+        reads.add(_ -> cachedEntries);
+        return reads;
     }
 
     @Override

@@ -1,0 +1,116 @@
+package io.hotshard.replication;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.TestCluster.Packet;
+import io.hotshard.storage.log.LogListing;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The first leader stops with two entries that no other replica has, and returns after the shard has continued. */
+final class KeptSuffixTest {
+    private final TestCluster cluster = TestCluster.startCluster(1, 3, 0);
+    private final TestNode returningNode = cluster.getNode(0);
+    private final List<TestNode> survivors = List.of(cluster.getNode(1), cluster.getNode(2));
+    private String fileName;
+
+    @BeforeEach
+    void stopLeaderWithSuffix() {
+        cluster.isolateNode(returningNode);
+        fileName = "abandoned-log-1-" + returningNode.appendBatch(10) + "-" + returningNode.appendBatch(10);
+        cluster.runForMs(10);
+        returningNode.losePower();
+        cluster.healNetwork();
+    }
+
+    @ParameterizedTest(name = "forced={0}, needsCheckpoint={1}")
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void keepsSuffixAfterRecovery(boolean forced, boolean needsCheckpoint) throws IOException {
+        recoverSurvivors(forced);
+        if (needsCheckpoint) {
+            cluster.commitBatches(40);
+            cluster.findLeader().writeCheckpoint();
+            cluster.runForMs(500);
+        }
+        List<Packet> chunks =
+                cluster.capturePackets(false, packet -> packet.decodeMessage() instanceof CheckpointChunk);
+
+        returningNode.startProcess();
+        cluster.waitUntilConverged();
+        returningNode.losePower();
+
+        assertEquals(needsCheckpoint, !chunks.isEmpty());
+        assertEquals(List.of(fileName), listKeptFiles());
+    }
+
+    @Test
+    void keepsSuffixThatForcedLeaderTruncatesBeforeItsFirstCommit() throws IOException {
+        survivors.forEach(node -> node.restartFrom(node.createBackup()));
+        cluster.capturePackets(
+                true, packet -> packet.senderNodeId() != 0 && packet.decodeMessage() instanceof Message.AppendResponse);
+        survivors.forEach(node -> node.runInput(node.replica::forceVerification));
+        cluster.waitUntil(
+                3_000, () -> survivors.stream().anyMatch(node -> node.getRole() == ReplicaStatus.Role.LEADER));
+
+        returningNode.startProcess();
+        cluster.runForMs(100);
+
+        assertEquals(List.of(fileName), listKeptFiles());
+    }
+
+    @Test
+    void keepsSuffixBeforeItsRemovalIsConfirmed() throws IOException {
+        recoverSurvivors(true);
+        List<Integer> voterNodeIds = List.of(1, 2, cluster.addLearner().nodeId);
+        cluster.changeMembership(1, voterNodeIds);
+        returningNode.startProcess();
+
+        for (int round = 0; round < 2; round++) {
+            assertFalse(returningNode.replica.checkRemoval(voterNodeIds));
+            cluster.runForMs(10);
+        }
+
+        assertTrue(returningNode.replica.checkRemoval(voterNodeIds));
+        assertEquals(List.of(fileName), listKeptFiles());
+    }
+
+    @Test
+    void keepsNothingAfterFailover() throws IOException {
+        cluster.commitBatches(1);
+
+        returningNode.startProcess();
+        cluster.waitUntilConverged();
+
+        assertEquals(List.of(), listKeptFiles());
+    }
+
+    @Test
+    void keepsNothingAfterPowerLossOfAllVoters() throws IOException {
+        cluster.commitBatches(1);
+        cluster.nodes.forEach(TestNode::losePower);
+
+        cluster.nodes.forEach(TestNode::startProcess);
+        cluster.waitUntilConverged();
+
+        assertEquals(List.of(), listKeptFiles());
+    }
+
+    private void recoverSurvivors(boolean forced) {
+        survivors.forEach(node -> node.restartFrom(node.createBackup()));
+        survivors.forEach(node ->
+                node.runInput(forced ? node.replica::forceVerification : () -> node.replica.waiveVoters(List.of(0))));
+        cluster.commitBatches(1);
+        cluster.waitUntilConverged();
+    }
+
+    private List<String> listKeptFiles() throws IOException {
+        return LogListing.readFrom(returningNode.files).abandonedSuffixNames();
+    }
+}

@@ -1,0 +1,51 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.cluster.recovery.DestroyedNodesPlan;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Names the one command that resumes all shards which wait for missing nodes. */
+public final class RecoveryAdvice {
+    private RecoveryAdvice() {}
+
+    /** Returns nothing unless a declaration of destroyed nodes would resume one of shards. */
+    public static Optional<String> describeCommand(
+            List<ShardSummary> shards, Map<Integer, NodeStatus> reportsByNodeId) {
+        SortedSet<Integer> nodeIds = new TreeSet<>();
+        for (ShardSummary shard : shards) {
+            if (shard.health() != Health.UNAVAILABLE) {
+                continue;
+            }
+            DestroyedNodesPlan plan = new DestroyedNodesPlan(
+                    ClusterSurvey.surveyReplicas(shard, reportsByNodeId), reportsByNodeId.keySet());
+            if (plan.hasRemainingMajority() && !plan.getMissingNodeIds().isEmpty()) {
+                nodeIds.addAll(plan.getMissingNodeIds());
+                if (shard.leaderNodeId() == null) {
+                    // Its next leader can have to wait for these too.
+                    nodeIds.addAll(listStoppedWitnessNodeIds(shard, reportsByNodeId));
+                }
+            }
+        }
+        return nodeIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of("shards wait for nodes " + nodeIds + "; start them with their data, or if that data is"
+                        + " permanently lost, run 'hotshard recover --destroyed-nodes "
+                        + nodeIds.stream().map(String::valueOf).collect(Collectors.joining(",")) + "'");
+    }
+
+    private static List<Integer> listStoppedWitnessNodeIds(
+            ShardSummary shard, Map<Integer, NodeStatus> reportsByNodeId) {
+        return shard.replicas().stream()
+                .flatMap(replica -> Stream.ofNullable(reportsByNodeId.get(replica.nodeId())))
+                .flatMap(report -> report.findShard(shard.shardId()).stream())
+                .flatMap(status -> status.witnessNodeIds().stream())
+                .filter(nodeId -> !reportsByNodeId.containsKey(nodeId))
+                .toList();
+    }
+}

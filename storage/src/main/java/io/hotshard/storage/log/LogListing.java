@@ -1,0 +1,28 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/**
+ * What the file names in a log's directory show.
+ *
+ * @param hasSegments false if another program has removed an open log's files or their directory
+ * @param abandonedSuffixNames the files that {@link Log#keepSuffix} has written
+ */
+public record LogListing(boolean hasSegments, List<String> abandonedSuffixNames) {
+    /** Blocks. */
+    public static LogListing readFrom(FileSystem files) throws IOException {
+        try {
+            List<String> names = files.listFiles();
+            return new LogListing(
+                    names.stream().anyMatch(LogFiles::isSegmentName),
+                    names.stream()
+                            .filter(name -> name.startsWith(AbandonedSuffix.FILE_NAME_PREFIX))
+                            .toList());
+        } catch (NoSuchFileException _) {
+            return new LogListing(false, List.of());
+        }
+    }
+}
