@@ -11,6 +11,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.Decoder;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.Cancellations;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -123,6 +125,37 @@ public final class HotshardClient implements AutoCloseable {
         CompletableFuture<Result<V>> future = new CompletableFuture<>();
         driver.submitCall(
                 FunctionCall.createCall(function, arguments, requestId, new FutureCallback<>(future)),
+                TimeUnit.NANOSECONDS.convert(timeout));
+        return future;
+    }
+
+    public <A extends Record, V extends Record> Optional<Result<V>> cancelRequest(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId) {
+        return cancelRequest(function, arguments, requestId, options.timeout());
+    }
+
+    /**
+     * Returns the result of the write with requestId, or else ensures that it never executes and returns an empty Optional.
+     * function and arguments must be those of the write. It throws {@link CallException} with NOT_APPLIED if the write's result
+     * is an error, and with UNKNOWN if it has failed to settle the request.
+     */
+    public <A extends Record, V extends Record> Optional<Result<V>> cancelRequest(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId, Duration timeout) {
+        requireBlockingAllowed();
+        return Futures.awaitResult(cancelRequestAsync(function, arguments, requestId, timeout));
+    }
+
+    public <A extends Record, V extends Record> CompletableFuture<Optional<Result<V>>> cancelRequestAsync(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId) {
+        return cancelRequestAsync(function, arguments, requestId, options.timeout());
+    }
+
+    /** Starts {@link #cancelRequest(TransactionFunction, Record, RequestId, Duration)}. */
+    public <A extends Record, V extends Record> CompletableFuture<Optional<Result<V>>> cancelRequestAsync(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId, Duration timeout) {
+        CompletableFuture<Optional<Result<V>>> future = new CompletableFuture<>();
+        driver.submitCall(
+                Cancellations.createCall(function, arguments, requestId, new CancellationCallback<>(future)),
                 TimeUnit.NANOSECONDS.convert(timeout));
         return future;
     }

@@ -12,6 +12,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.Cancellations;
 import io.hotshard.client.core.ExportCall;
 import io.hotshard.client.core.ExportCall.Cursor;
 import java.nio.ByteBuffer;
@@ -30,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Requests {
     private static final int MAX_TIMEOUT_MS = 5000;
     private static final int MAX_RETRY_DELAY_MS = 200;
+    private static final int WRITES_PER_CANCELLATION = 8;
     private static final int MAX_DUPLICATE_DELAY_MS = 4000;
-    private static final Set<ErrorCode> FINAL_ERRORS =
-            Set.of(ErrorCode.FUNCTION_FAILED, ErrorCode.INVALID_ARGUMENT, ErrorCode.TOO_LARGE);
+    private static final Set<ErrorCode> FINAL_ERRORS = Set.of(
+            ErrorCode.FUNCTION_FAILED, ErrorCode.INVALID_ARGUMENT, ErrorCode.TOO_LARGE, ErrorCode.REQUEST_CANCELLED);
 
     private final EventQueue events;
     private final List<SimulatedClient> clients;
@@ -60,9 +62,22 @@ public final class Requests {
      */
     public <A extends Record, V extends Record> void submitRequest(
             TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
+        startRequest(new Request<>(function, arguments, listener));
+    }
+
+    /** Does the same, and cancels some writes at any stage. listener gets a cancellation's outcome only if it is an answer. */
+    public <A extends Record, V extends Record> void submitCancellableRequest(
+            TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
         Request<A, V> request = new Request<>(function, arguments, listener);
+        startRequest(request);
+        if (!function.isReadOnly() && random.nextInt(WRITES_PER_CANCELLATION) == 0) {
+            request.scheduleCancellation(random.nextBoolean() ? 0 : events.drawDurationNs(1, MAX_DUPLICATE_DELAY_MS));
+        }
+    }
+
+    private void startRequest(Request<?, ?> request) {
         request.scheduleCall(0);
-        if (!function.isReadOnly() && random.nextInt(5) == 0) {
+        if (!request.function.isReadOnly() && random.nextInt(5) == 0) {
             request.scheduleCall(events.drawDurationNs(1, MAX_DUPLICATE_DELAY_MS));
         }
     }
@@ -79,8 +94,20 @@ public final class Requests {
     /** Starts one call. The returned supplier runs the simulation until the call ends. */
     public <A extends Record, V extends Record> Supplier<CallOutcome<V>> submitCall(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId) {
+        return submitAwaitedCall(function, arguments, requestId, false);
+    }
+
+    /** Starts one cancellation, like {@link #submitCall}. */
+    public <A extends Record, V extends Record> Supplier<CallOutcome<V>> submitCancellation(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId) {
+        return submitAwaitedCall(function, arguments, requestId, true);
+    }
+
+    private <A extends Record, V extends Record> Supplier<CallOutcome<V>> submitAwaitedCall(
+            TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId, boolean isCancellation) {
         CompletableFuture<CallOutcome<V>> outcome = new CompletableFuture<>();
-        startCall(function, arguments, requestId, 2 * MAX_TIMEOUT_MS * EventQueue.MS, outcome::complete);
+        startCall(
+                function, arguments, requestId, isCancellation, 2 * MAX_TIMEOUT_MS * EventQueue.MS, outcome::complete);
         return () -> awaitCall(outcome, function);
     }
 
@@ -145,6 +172,7 @@ public final class Requests {
             TransactionFunction<A, V> function,
             A arguments,
             @Nullable RequestId requestId,
+            boolean isCancellation,
             long timeoutNs,
             Consumer<CallOutcome<V>> listener) {
         long startNs = events.getMonotonicNs();
@@ -164,8 +192,14 @@ public final class Requests {
             }
         };
         int minClientIndex = firstClientReadOnly && !function.isReadOnly() ? 1 : 0;
-        clients.get(random.nextInt(minClientIndex, clients.size()))
-                .submitCall(function, arguments, requestId, timeoutNs, callback);
+        SimulatedClient client = clients.get(random.nextInt(minClientIndex, clients.size()));
+        if (isCancellation) {
+            client.submitCall(
+                    Cancellations.createCall(function, arguments, Objects.requireNonNull(requestId), callback),
+                    timeoutNs);
+        } else {
+            client.submitCall(function, arguments, requestId, timeoutNs, callback);
+        }
     }
 
     private final class Request<A extends Record, V extends Record> {
@@ -176,6 +210,8 @@ public final class Requests {
         private @Nullable Object firstAnswer;
         private long answeredNs;
         private boolean mayBeApplied;
+        /** The calls, other than cancellations, that have not been refused with NOT_APPLIED. */
+        private int unrefusedCallCount;
 
         Request(TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
             this.function = function;
@@ -186,8 +222,18 @@ public final class Requests {
 
         void scheduleCall(long delayNs) {
             pendingCallCount++;
+            unrefusedCallCount++;
             long timeoutNs = events.drawDurationNs(20, MAX_TIMEOUT_MS);
-            events.schedule(delayNs, () -> startCall(function, arguments, requestId, timeoutNs, this::handleOutcome));
+            events.schedule(
+                    delayNs, () -> startCall(function, arguments, requestId, false, timeoutNs, this::handleOutcome));
+        }
+
+        void scheduleCancellation(long delayNs) {
+            pendingCallCount++;
+            long timeoutNs = events.drawDurationNs(20, MAX_TIMEOUT_MS);
+            events.schedule(
+                    delayNs,
+                    () -> startCall(function, arguments, requestId, true, timeoutNs, this::handleCancellationOutcome));
         }
 
         /** Returns an action that waits for the answer and checks it. */
@@ -211,6 +257,9 @@ public final class Requests {
             events.trace("{}({}) ended: {}", function, arguments, outcome);
             listener.accept(outcome);
             HotshardException error = outcome.error();
+            if (error != null && error.getOutcome() == Outcome.NOT_APPLIED) {
+                unrefusedCallCount--;
+            }
             if (error == null) {
                 checkAnswer(encodeResult(outcome.requireResult()));
             } else if (FINAL_ERRORS.contains(error.getErrorCode())) {
@@ -222,6 +271,26 @@ public final class Requests {
                 }
             } else if (error.getErrorCode() != ErrorCode.REQUEST_EXPIRED) {
                 throw new AssertionError(function + " ended with errorCode=" + error.getErrorCode(), error);
+            }
+        }
+
+        private void handleCancellationOutcome(CallOutcome<V> outcome) {
+            pendingCallCount--;
+            events.trace("the cancellation of {}({}) ended: {}", function, arguments, outcome);
+            HotshardException error = outcome.error();
+            if (error == null && unrefusedCallCount == 0) {
+                throw new AssertionError(
+                        "requestId=" + requestId + " has a result, although all its calls were refused");
+            } else if (error == null || FINAL_ERRORS.contains(error.getErrorCode())) {
+                listener.accept(outcome);
+                checkAnswer(error == null ? encodeResult(outcome.requireResult()) : error.getErrorCode());
+            } else if (error.getOutcome() != Outcome.UNKNOWN) {
+                throw new AssertionError(
+                        "the failed cancellation of requestId=" + requestId + " is NOT_APPLIED", error);
+            } else if (error.getErrorCode().isRetryable()) {
+                scheduleCancellation(events.drawDurationNs(1, MAX_RETRY_DELAY_MS));
+            } else if (error.getErrorCode() != ErrorCode.REQUEST_EXPIRED) {
+                throw new AssertionError("a cancellation ended with errorCode=" + error.getErrorCode(), error);
             }
         }
 

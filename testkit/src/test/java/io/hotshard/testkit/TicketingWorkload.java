@@ -247,7 +247,7 @@ final class TicketingWorkload implements Workload {
             A arguments,
             Consumer<V> onAcknowledged,
             Consumer<Enum<?>> onRejected) {
-        requests.submitRequest(function, arguments, outcome -> {
+        requests.submitCancellableRequest(function, arguments, outcome -> {
             Result<V> result = outcome.result();
             if (result == null || !acknowledgedRequestIds.add(outcome.requestId())) {
                 return;

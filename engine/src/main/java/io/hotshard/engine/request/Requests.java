@@ -284,7 +284,7 @@ public final class Requests {
         if (latencies.isOldestArrival(call.arrivalNs)) {
             latencies.setOldestCall(call.createTrace(context.clock().getMonotonicNs()));
         }
-        if (reply[offset] == ReplyFrame.ERROR) {
+        if (reply[offset] == ReplyFrame.ERROR && !CallError.isCancellationReply(reply, offset)) {
             logFailedCall(call, new ByteReader(reply, offset + 1, length - 1));
         }
     }

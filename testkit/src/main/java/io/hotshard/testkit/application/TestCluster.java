@@ -2,6 +2,8 @@ package io.hotshard.testkit.application;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
@@ -13,6 +15,7 @@ import io.hotshard.testkit.SimulatedCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
@@ -64,6 +67,17 @@ public final class TestCluster implements Database, AutoCloseable {
             TransactionFunction<A, V> function, A arguments, RequestId requestId) {
         return awaitResults(function, List.of(requests.submitCall(function, arguments, requestId)))
                 .getFirst();
+    }
+
+    /** Returns the result of the write with requestId, or else cancels it and returns an empty Optional. */
+    public <A extends Record, V extends Record> Optional<Result<V>> cancelRequest(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId) {
+        CallOutcome<V> outcome =
+                requests.submitCancellation(function, arguments, requestId).get();
+        HotshardException error = outcome.error();
+        return error != null && error.getErrorCode() == ErrorCode.REQUEST_CANCELLED
+                ? Optional.empty()
+                : Optional.of(failures.getResult(function, outcome));
     }
 
     /** Starts one call for each element of arguments at the same instant, and returns the results in that order. */

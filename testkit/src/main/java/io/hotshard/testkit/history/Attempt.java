@@ -23,6 +23,8 @@ public record Attempt(
         TOO_SHORT,
         TOO_LONG,
         FUNCTION_FAILED,
+        /** No attempt of the request has an effect. */
+        REQUEST_CANCELLED,
         /** An error which promises that this attempt has no effect. */
         NOT_APPLIED,
         /** An error after which this attempt may take effect at any time. */

@@ -102,7 +102,7 @@ public final class HistoryChecker {
 
     private void collectObservations(Request request) {
         Attempt result = request.result;
-        if (result == null) {
+        if (result == null || result.status() == Status.REQUEST_CANCELLED) {
             return;
         }
         if (!isStatusPossible(request.transaction.guard(), result.status())) {

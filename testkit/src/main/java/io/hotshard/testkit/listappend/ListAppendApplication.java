@@ -70,6 +70,9 @@ public final class ListAppendApplication implements Application {
         if (error.getErrorCode() == ErrorCode.FUNCTION_FAILED) {
             return Status.FUNCTION_FAILED;
         }
+        if (error.getErrorCode() == ErrorCode.REQUEST_CANCELLED) {
+            return Status.REQUEST_CANCELLED;
+        }
         return error.getOutcome() == Outcome.NOT_APPLIED ? Status.NOT_APPLIED : Status.UNKNOWN;
     }
 

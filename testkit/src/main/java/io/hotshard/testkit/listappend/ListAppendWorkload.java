@@ -45,7 +45,7 @@ public final class ListAppendWorkload implements Workload {
     @Override
     public void submitRequest(Requests requests) {
         Transaction transaction = generator.generateTransaction();
-        requests.submitRequest(
+        requests.submitCancellableRequest(
                 ListAppendApplication.selectFunction(transaction),
                 transaction,
                 outcome -> recordAttempt(transaction, outcome));

@@ -13,6 +13,7 @@ import io.hotshard.testkit.application.Bank.Account;
 import io.hotshard.testkit.application.Bank.Transfer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +33,20 @@ final class TestClusterTest {
                 LongStream.range(0, ACCOUNT_COUNT)
                         .mapToObj(accountId -> new Account(accountId, 100))
                         .toList());
+    }
+
+    @Test
+    void cancelsOnlyRequestWithoutResult() {
+        RequestId executedId = cluster.createRequestId();
+        RequestId unusedId = cluster.createRequestId();
+        Transfer transfer = new Transfer(0, 1, 5, 0);
+        Result<Account> result = cluster.call(Bank.TRANSFER, transfer, executedId);
+
+        assertEquals(Optional.of(result), cluster.cancelRequest(Bank.TRANSFER, transfer, executedId));
+        assertEquals(Optional.empty(), cluster.cancelRequest(Bank.TRANSFER, transfer, unusedId));
+        HotshardException error =
+                assertThrows(HotshardException.class, () -> cluster.call(Bank.TRANSFER, transfer, unusedId));
+        assertEquals(ErrorCode.REQUEST_CANCELLED, error.getErrorCode());
     }
 
     @Test

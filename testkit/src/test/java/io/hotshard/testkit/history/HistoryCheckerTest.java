@@ -48,6 +48,22 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsAnEffectOfACancelledRequest() {
+        addAttempt("a", 0, 1, createTransaction(appendElement(X, 1)), UNKNOWN);
+        addAttempt("a", 2, 3, createTransaction(appendElement(X, 1)), Attempt.Status.REQUEST_CANCELLED);
+        assertEquals(List.of(), HistoryChecker.findViolations(history));
+        addAttempt(null, 4, 5, createTransaction(readList(X)), OK, "1");
+        assertViolation("of a failed request");
+    }
+
+    @Test
+    void findsAResultAfterACancellation() {
+        addAttempt("a", 0, 1, createTransaction(appendElement(X, 1)), Attempt.Status.REQUEST_CANCELLED);
+        addAttempt("a", 2, 3, createTransaction(appendElement(X, 1)), OK, "");
+        assertViolation("a retry returned a different result");
+    }
+
+    @Test
     void findsALostUpdate() {
         addAttempt("a", 0, 9, createTransaction(appendElement(X, 1)), OK, "");
         addAttempt("b", 0, 9, createTransaction(appendElement(X, 2)), OK, "");
