@@ -36,6 +36,7 @@ public final class Main {
             StatusCommand.class,
             LocateCommand.class,
             CallCommand.class,
+            CancelRequestCommand.class,
             ExportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -142,7 +142,7 @@ final class OverloadTest {
         Socket excess = sendPost(cluster, "depositFunds", deposit, "keep-alive");
         excess.setSoTimeout(5_000);
         String refusal = new String(excess.getInputStream().readAllBytes(), UTF_8);
-        assertTrue(refusal.matches("(?s)HTTP/1.1 429.*maxClientConnections.*NOT_APPLIED.*"), refusal);
+        assertTrue(refusal.matches("(?s)HTTP/1.1 429.*maxClientConnections.*UNKNOWN.*"), refusal);
         assertEquals(maxConnectionCount, readHotBalance(cluster));
     }
 

@@ -10,6 +10,7 @@ import io.hotshard.api.Result;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.http.SingleDelivery;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls functions through the HTTP API of one node at a time. It does not use {@link NodeHttpClient}, because
- * HttpURLConnection silently repeats a POST, and a NOT_APPLIED response would then cover only the repetition.
+ * HttpURLConnection silently repeats a POST, and a NOT_APPLIED response would then cover only the repetition. The checkers
+ * combine the outcomes of all the calls of a request, so each call declares a single delivery.
  */
 final class HttpCaller implements Caller {
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -73,6 +75,7 @@ final class HttpCaller implements Caller {
         HttpRequest.Builder request = HttpRequest.newBuilder(uri)
                 .timeout(timeout)
                 .header("Authorization", "Bearer " + cluster.token())
+                .header(SingleDelivery.HEADER, "true")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(RecordJson.formatRecord(call.arguments())));
         if (requestId != null) {
             request.header("Idempotency-Key", requestId.toString());

@@ -13,6 +13,7 @@ import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.http.CallBatch;
 import io.hotshard.server.http.FunctionRoutes;
+import io.hotshard.server.http.SingleDelivery;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -161,6 +162,7 @@ final class HttpSubmitter implements CallSubmitter {
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(body));
         request.headers()
                 .set(HttpHeaderNames.AUTHORIZATION, authorization)
+                .set(SingleDelivery.HEADER, "true")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return request;
     }

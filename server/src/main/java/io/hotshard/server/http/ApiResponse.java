@@ -2,20 +2,28 @@ package io.hotshard.server.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.Outcome;
+import io.hotshard.server.http.ErrorResponses.ErrorBody;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A response. If it has streamedParts, they replace body, and each is sent when it completes. They never fail. */
+/**
+ * A response. If it has streamedParts, they replace body, and each is sent when it completes. They never fail.
+ *
+ * @param refusal the error, if this delivery had no effect but body says UNKNOWN because another one may have
+ */
 public record ApiResponse(
         HttpResponseStatus status,
         String contentType,
         byte[] body,
         Map<String, String> headers,
-        List<CompletableFuture<byte[]>> streamedParts) {
+        List<CompletableFuture<byte[]>> streamedParts,
+        @Nullable ErrorBody refusal) {
     public static final String JSON_CONTENT_TYPE = "application/json";
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -24,11 +32,11 @@ public record ApiResponse(
     }
 
     public ApiResponse(HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
-        this(status, contentType, body, headers, List.of());
+        this(status, contentType, body, headers, List.of(), null);
     }
 
     static ApiResponse createJsonLines(List<CompletableFuture<byte[]>> lines) {
-        return new ApiResponse(HttpResponseStatus.OK, "application/jsonl", new byte[0], Map.of(), lines);
+        return new ApiResponse(HttpResponseStatus.OK, "application/jsonl", new byte[0], Map.of(), lines, null);
     }
 
     boolean isOk() {
@@ -51,6 +59,25 @@ public record ApiResponse(
     public ApiResponse withHeader(String name, String value) {
         Map<String, String> newHeaders = new HashMap<>(headers);
         newHeaders.put(name, value);
-        return new ApiResponse(status, contentType, body, newHeaders, streamedParts);
+        return new ApiResponse(status, contentType, body, newHeaders, streamedParts, refusal);
+    }
+
+    /** Returns the response to a delivery that had no effect. Its body has the outcome UNKNOWN. */
+    static ApiResponse createRefusal(HttpResponseStatus status, String error, String message) {
+        byte[] body = createJson(new ErrorBody(error, message, Outcome.UNKNOWN)).body;
+        return new ApiResponse(
+                status,
+                JSON_CONTENT_TYPE,
+                body,
+                Map.of(),
+                List.of(),
+                new ErrorBody(error, message, Outcome.NOT_APPLIED));
+    }
+
+    /** Gives a refusal the outcome NOT_APPLIED if excludesOtherEffects, which means that no other delivery can have an effect. */
+    ApiResponse resolveOutcome(boolean excludesOtherEffects) {
+        return refusal != null && excludesOtherEffects
+                ? new ApiResponse(status, contentType, createJson(refusal).body, headers)
+                : this;
     }
 }

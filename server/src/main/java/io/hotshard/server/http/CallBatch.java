@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Several independent calls in one HTTP request, whose body is an array of {@code {"function", "requestId",
- * "arguments"}}. The response has one JSON line for each call, in the order in which they end.
+ * "arguments", "cancel"}}. The response has one JSON line for each call, in the order in which they end.
  */
 public final class CallBatch {
     public static final int MAX_CALL_COUNT = 64;
@@ -119,12 +119,15 @@ public final class CallBatch {
         String function = null;
         List<String> requestIds = List.of();
         byte[] arguments = null;
+        Boolean isCancellation = null;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             JsonToken token = parser.nextToken();
             if (name.equals("function") && token == JsonToken.VALUE_STRING && function == null) {
                 function = parser.getText();
             } else if (name.equals("requestId") && token == JsonToken.VALUE_STRING && requestIds.isEmpty()) {
                 requestIds = List.of(parser.getText());
+            } else if (name.equals("cancel") && token.isBoolean() && isCancellation == null) {
+                isCancellation = parser.getBooleanValue();
             } else if (name.equals("arguments") && token == JsonToken.START_OBJECT && arguments == null) {
                 int startOffset = (int) parser.currentTokenLocation().getByteOffset();
                 parser.skipChildren();
@@ -139,7 +142,7 @@ public final class CallBatch {
             throw new InvalidArgumentException(
                     "call " + parser.getParsingContext().pathAsPointer() + " needs the fields function and arguments");
         }
-        return new JsonCall(function, requestIds, arguments);
+        return new JsonCall(function, requestIds, arguments, Boolean.TRUE.equals(isCancellation));
     }
 
     private static void requireForm(boolean condition, String message) {

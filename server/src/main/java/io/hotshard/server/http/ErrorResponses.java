@@ -50,8 +50,10 @@ final class ErrorResponses {
                     new ErrorBody("INTERNAL_ERROR", "the node's log has the cause", Outcome.UNKNOWN));
         }
         ErrorCode code = error.getErrorCode();
-        ApiResponse response = ApiResponse.createJson(
-                getStatus(code), new ErrorBody(code.name(), String.valueOf(error.getMessage()), error.getOutcome()));
+        String message = String.valueOf(error.getMessage());
+        ApiResponse response = coversAllDeliveries(error)
+                ? ApiResponse.createJson(getStatus(code), new ErrorBody(code.name(), message, error.getOutcome()))
+                : ApiResponse.createRefusal(getStatus(code), code.name(), message);
         if (code.isRetryable()) {
             int retryDelayMs = error instanceof CallException callError ? callError.getRetryDelayMs() : 0;
             return response.withHeader("retry-after", Integer.toString(Math.max(1, Math.ceilDiv(retryDelayMs, 1000))));
@@ -70,11 +72,12 @@ final class ErrorResponses {
             case TooLongHttpHeaderException _ -> HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
             default -> getStatus(code);
         };
-        return createRefusal(status, code.name(), "invalid HTTP request: " + failure.getMessage());
+        return ApiResponse.createRefusal(status, code.name(), "invalid HTTP request: " + failure.getMessage());
     }
 
-    /** Returns the response to a request that reached no route. */
-    static ApiResponse createRefusal(HttpResponseStatus status, String error, String message) {
-        return ApiResponse.createJson(status, new ErrorBody(error, message, Outcome.NOT_APPLIED));
+    /** Returns whether error's outcome holds however often the request was delivered. See {@link SingleDelivery}. */
+    private static boolean coversAllDeliveries(HotshardException error) {
+        return error.getOutcome() == Outcome.UNKNOWN
+                || (error instanceof CallException callError && callError.isFinal());
     }
 }

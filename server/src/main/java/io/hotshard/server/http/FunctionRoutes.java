@@ -1,5 +1,7 @@
 package io.hotshard.server.http;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
@@ -67,17 +69,19 @@ public final class FunctionRoutes {
     }
 
     private CompletionStage<ApiResponse> serveSingleCall(ApiRequest request) {
-        JsonCall call = new JsonCall(request.pathSuffix(), request.headers().getAll(REQUEST_ID_HEADER), request.body());
-        return serveCall(call).thenApply(this::addLoadHeader);
+        String path = request.pathSuffix();
+        boolean isCancellation = path.endsWith(CancellationRoute.PATH_SUFFIX);
+        String functionName = isCancellation ? path.substring(0, path.lastIndexOf('/')) : path;
+        JsonCall call =
+                new JsonCall(functionName, request.headers().getAll(REQUEST_ID_HEADER), request.body(), isCancellation);
+        return serveCall(call, request).thenApply(this::addLoadHeader);
     }
 
     private CompletionStage<ApiResponse> serveBatch(ApiRequest request) {
         List<CompletableFuture<byte[]>> lines = new ArrayList<>();
         for (JsonCall call : CallBatch.parseCalls(request.body())) {
             int index = lines.size();
-            lines.add(serveCall(call)
-                    .exceptionally(ErrorResponses::createResponse)
-                    .thenApply(response -> CallBatch.formatLine(index, response)));
+            lines.add(serveCall(call, request).thenApply(response -> CallBatch.formatLine(index, response)));
         }
         return CompletableFuture.completedFuture(addLoadHeader(ApiResponse.createJsonLines(lines)));
     }
@@ -86,15 +90,26 @@ public final class FunctionRoutes {
         return response.withHeader(LOAD_HEADER, Long.toString(loadSupplier.getAsLong()));
     }
 
-    private CompletableFuture<ApiResponse> serveCall(JsonCall call) {
+    private CompletableFuture<ApiResponse> serveCall(JsonCall call, ApiRequest request) {
         FrontEndSchemas schemas = schemaSupplier.get();
+        boolean isSingleDelivery = SingleDelivery.isDeclared(request.headers());
         long startNs = System.nanoTime();
 
         return CompletableFuture.completedFuture(call)
                 .thenCompose(_ -> JsonCallForwarder.fetchResult(call, schemas, caller))
-                .whenComplete(
-                        (_, failure) -> monitor.recordCall(call, startNs, failure == null ? null : failure.getCause()))
                 .thenApply(result -> schemas.formatResult(call.getFunctionName(), result))
-                .thenApply(json -> new ApiResponse(HttpResponseStatus.OK, ApiResponse.JSON_CONTENT_TYPE, json));
+                .handle((json, wrappedFailure) -> {
+                    Throwable failure = wrappedFailure == null ? null : wrappedFailure.getCause();
+                    boolean isCancelled = call.isCancellation()
+                            && failure instanceof HotshardException error
+                            && error.getErrorCode() == ErrorCode.REQUEST_CANCELLED;
+                    monitor.recordCall(call, startNs, isCancelled ? null : failure);
+                    if (wrappedFailure != null && !isCancelled) {
+                        return ErrorResponses.createResponse(wrappedFailure)
+                                .resolveOutcome(call.excludesOtherEffects(isSingleDelivery));
+                    }
+                    byte[] body = call.isCancellation() ? CancellationRoute.formatBody(json) : json;
+                    return new ApiResponse(HttpResponseStatus.OK, ApiResponse.JSON_CONTENT_TYPE, body);
+                });
     }
 }

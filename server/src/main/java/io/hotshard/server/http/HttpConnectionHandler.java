@@ -23,7 +23,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
-import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
@@ -49,8 +48,6 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final int LINGER_SECONDS = 2;
     /** An estimate for the headers and futures of a request in progress. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
-    /** The source port of the connection. A client with another local port is behind a proxy. */
-    private static final String PEER_PORT_HEADER = "hotshard-peer-port";
 
     private enum State {
         IDLE,
@@ -169,6 +166,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         Throwable failure = refusal != null ? refusal : request.decoderResult().cause();
         boolean keepAlive = failure == null && HttpUtil.isKeepAlive(request);
         boolean omitBody = request.method().equals(HttpMethod.HEAD);
+        boolean excludesOtherEffects = SingleDelivery.excludesOtherEffects(request);
         HttpVersion requestVersion = request.protocolVersion();
         CompletionStage<ApiResponse> source = failure == null
                 ? router.routeRequest(request)
@@ -180,7 +178,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                                     isCall && !HttpMemory.canHoldResult(response.body().length, responseAccount);
                             writeResponse(
                                     context,
-                                    dropped ? HttpMemory.createDroppedResultResponse() : response,
+                                    dropped
+                                            ? HttpMemory.createDroppedResultResponse()
+                                            : response.resolveOutcome(excludesOtherEffects),
                                     requestVersion,
                                     keepAlive,
                                     omitBody);
@@ -229,10 +229,6 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
                 .set("x-content-type-options", "nosniff");
         source.headers().forEach(response.headers()::set);
-        boolean mayHaveError = streamed || !source.status().equals(HttpResponseStatus.OK);
-        if (mayHaveError && context.channel().remoteAddress() instanceof InetSocketAddress peerAddress) {
-            response.headers().setInt(PEER_PORT_HEADER, peerAddress.getPort());
-        }
         // An HTTP/1.0 client must be told that the connection stays open, and an HTTP/1.1 client that it closes.
         HttpUtil.setKeepAlive(response.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public final class HttpRouter {
     private CompletionStage<ApiResponse> invokeRoute(FullHttpRequest request) {
         NodeIdentity target = findTarget(request);
         if (target != null && !identity.matchesTarget(target)) {
-            return completedFuture(ErrorResponses.createRefusal(
+            return completedFuture(ApiResponse.createRefusal(
                     HttpResponseStatus.MISDIRECTED_REQUEST, "MISDIRECTED_REQUEST", identity.describeMismatch(target)));
         }
         QueryStringDecoder uri = decodeUri(request.uri());
@@ -90,11 +91,12 @@ public final class HttpRouter {
             if (route.method().equals(request.method()) && route.matchesPath(uri.path())) {
                 requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
                 if (failsPrecondition(request)) {
-                    return completedFuture(ErrorResponses.createRefusal(
+                    return completedFuture(ApiResponse.createRefusal(
                             HttpResponseStatus.PRECONDITION_FAILED,
                             ErrorCode.INVALID_ARGUMENT.name(),
                             "If-Match cannot match, because no resource has an entity tag"));
                 }
+                SingleDelivery.validateHeader(request.headers());
                 String pathSuffix = uri.path().substring(route.path().length());
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 return route.handler()
@@ -106,8 +108,12 @@ public final class HttpRouter {
 
     /** Returns whether the path of uri, as the routes see it, starts with pathPrefix. A malformed uri has no route. */
     static boolean hasPathPrefix(String uri, String pathPrefix) {
+        return matchesPath(uri, path -> path.startsWith(pathPrefix));
+    }
+
+    static boolean matchesPath(String uri, Predicate<String> condition) {
         try {
-            return decodeUri(uri).path().startsWith(pathPrefix);
+            return condition.test(decodeUri(uri).path());
         } catch (InvalidArgumentException _) {
             return false;
         }
@@ -161,10 +167,10 @@ public final class HttpRouter {
                 .map(route -> route.method().name())
                 .collect(Collectors.joining(", "));
         if (allowedMethods.isEmpty()) {
-            return ErrorResponses.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
+            return ApiResponse.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
         }
         String message = "path " + path + " accepts " + allowedMethods + ", not " + method;
-        return ErrorResponses.createRefusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", message)
+        return ApiResponse.createRefusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", message)
                 .withHeader("allow", allowedMethods);
     }
 

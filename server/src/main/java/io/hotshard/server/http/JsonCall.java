@@ -3,6 +3,7 @@ package io.hotshard.server.http;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Priority;
@@ -23,12 +24,15 @@ final class JsonCall {
     private final String functionName;
     private final List<String> requestIdTexts;
     private final byte[] argumentsJson;
+    private final boolean isCancellation;
+    private boolean isKnownRead;
     // For the log: what has been parsed so far.
     private @Nullable RequestId requestId;
     private @Nullable PartitionKind homeKind;
     private long partitionHash;
 
-    JsonCall(String functionName, List<String> requestIdTexts, byte[] argumentsJson) {
+    JsonCall(String functionName, List<String> requestIdTexts, byte[] argumentsJson, boolean isCancellation) {
+        this.isCancellation = isCancellation;
         this.functionName = functionName;
         this.requestIdTexts = requestIdTexts;
         this.argumentsJson = argumentsJson;
@@ -36,6 +40,15 @@ final class JsonCall {
 
     String getFunctionName() {
         return functionName;
+    }
+
+    boolean isCancellation() {
+        return isCancellation;
+    }
+
+    /** Returns whether no other delivery can have an effect. A cancellation always follows another delivery. */
+    boolean excludesOtherEffects(boolean isSingleDelivery) {
+        return !isCancellation && (isSingleDelivery || isKnownRead);
     }
 
     /** Throws HotshardException unless the running version of catalog lets HTTP clients make the call. */
@@ -47,6 +60,11 @@ final class JsonCall {
                     ErrorCode.UNKNOWN_FUNCTION,
                     Outcome.NOT_APPLIED,
                     "there is no function named '" + functionName + "'");
+        }
+        isKnownRead = signature.readOnly();
+        if (isKnownRead && isCancellation) {
+            throw new InvalidArgumentException(
+                    "function " + functionName + " is read-only, so it has no request to cancel");
         }
         return encodeVersion(signature, signature.versions().getFirst(), function.getPriority());
     }
@@ -119,6 +137,11 @@ final class JsonCall {
             partitionHash = ThreadLocalRandom.current().nextLong();
         }
         return new EncodedCall(
-                signature.id(), priority, signature.readOnly(), partitionHash, arguments, CallFlags.TRANSCODED);
+                signature.id(),
+                priority,
+                signature.readOnly(),
+                partitionHash,
+                arguments,
+                CallFlags.TRANSCODED | (isCancellation ? CallFlags.CANCEL : CallFlags.NONE));
     }
 }

@@ -39,6 +39,10 @@ final class OpenApiDocument {
             if (!function.isInternal() && !function.isBulk()) {
                 paths.putObject(FunctionRoutes.FUNCTIONS_PATH + function.getName())
                         .set("post", describeFunction(function));
+                if (!function.isReadOnly()) {
+                    paths.putObject(FunctionRoutes.FUNCTIONS_PATH + function.getName() + CancellationRoute.PATH_SUFFIX)
+                            .set("post", describeCancellation(function));
+                }
             }
         }
         ObjectNode components = document.putObject("components");
@@ -52,7 +56,31 @@ final class OpenApiDocument {
     }
 
     private ObjectNode describeFunction(TransactionFunction<?, ?> function) {
-        ObjectNode operation = NODES.objectNode().put("operationId", function.getName());
+        ObjectNode operation = describeRequest(function.getName(), function);
+        if (!function.isReadOnly()) {
+            operation
+                    .withArrayProperty("parameters")
+                    .addObject()
+                    .put("name", SingleDelivery.HEADER)
+                    .put("in", "header")
+                    .put(
+                            "description",
+                            "Declares that nothing else delivers this request ID. Without it, a refusal has the outcome UNKNOWN.")
+                    .set("schema", createSchema("boolean"));
+        }
+        return addResponses(operation, "A value or a business rejection.", describeResult(function));
+    }
+
+    private ObjectNode describeCancellation(TransactionFunction<?, ?> function) {
+        ObjectNode operation = describeRequest(function.getName() + ".cancelRequest", function)
+                .put("description", "Ensures that the request never executes, unless it has a result.");
+        ObjectNode answer = addRequiredProperty(createSchema("object"), "cancelled", createSchema("boolean"));
+        answer.withObjectProperty("properties").set("result", describeResult(function));
+        return addResponses(operation, "The request is cancelled, or else has this result.", answer);
+    }
+
+    private ObjectNode describeRequest(String operationId, TransactionFunction<?, ?> function) {
+        ObjectNode operation = NODES.objectNode().put("operationId", operationId);
         if (!function.isReadOnly()) {
             operation
                     .putArray("parameters")
@@ -66,8 +94,12 @@ final class OpenApiDocument {
         ObjectNode arguments =
                 describeRecord(function.getArgumentType(), "Arguments").put("additionalProperties", false);
         operation.set("requestBody", describeBody("The arguments.", arguments).put("required", true));
+        return operation;
+    }
+
+    private static ObjectNode addResponses(ObjectNode operation, String description, ObjectNode schema) {
         ObjectNode responses = operation.putObject("responses");
-        responses.set("200", describeBody("A value or a business rejection.", describeResult(function)));
+        responses.set("200", describeBody(description, schema));
         responses.putObject("default").put("$ref", "#/components/responses/Error");
         return operation;
     }

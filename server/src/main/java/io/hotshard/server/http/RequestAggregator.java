@@ -48,6 +48,7 @@ final class RequestAggregator extends HttpObjectAggregator {
     protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
         HttpRequest head = (HttpRequest) oversized;
         FullHttpRequest failedRequest = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
+        failedRequest.headers().set(head.headers());
         failedRequest.setDecoderResult(DecoderResult.failure(new TooLongHttpContentException(
                 "the request body exceeds the limit of " + maxContentLength() + " bytes")));
         context.fireChannelRead(failedRequest);

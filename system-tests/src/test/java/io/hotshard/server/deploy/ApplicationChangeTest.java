@@ -90,7 +90,7 @@ final class ApplicationChangeTest {
         assertResponsesRepeat(0);
 
         assertEquals(
-                "{\"error\":\"INVALID_ARGUMENT\",\"message\":\"amount exceeds 1000\",\"outcome\":\"NOT_APPLIED\"}",
+                "{\"error\":\"INVALID_ARGUMENT\",\"message\":\"amount exceeds 1000\",\"outcome\":\"UNKNOWN\"}",
                 postAddition(0, RequestId.generate(), requests.getFirst().arguments()));
         assertContains(
                 "REQUEST_ID_CONFLICT", postAddition(0, requests.getFirst().id(), "{\"id\": 1, \"amount\": 1}"));

@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -131,7 +132,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         TransactionFunction<?, ?> function = TransactionFunction.define("run", Unconstructible.class, Receipt.class)
                 .homeIn(PartitionKind.define("fan"), Unconstructible::id)
                 .writes((_, _) -> fail("the function has run"));
-        JsonCall call = new JsonCall("run", List.of(REQUEST_ID), "{\"id\": 7}".getBytes(StandardCharsets.UTF_8));
+        JsonCall call = new JsonCall("run", List.of(REQUEST_ID), "{\"id\": 7}".getBytes(StandardCharsets.UTF_8), false);
 
         EncodedCall encodedCall = call.encodeCall(new Catalog(new Functions(List.of(), List.of(function))));
 
@@ -154,7 +155,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
                 }),
                 new Catalog(this, 1, FunctionMonitor.NONE),
                 () -> completedFuture(null));
-        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
+        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8), false);
         CompletableFuture<byte[]> result = JsonCallForwarder.fetchResult(call, catalogs, this);
 
         Throwable failure = assertThrows(ExecutionException.class, result::get).getCause();
@@ -224,7 +225,10 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         JsonNode paths = peer.sendRequest("GET /v1/openapi.json", "", AUTHORIZATION)
                 .parseJson()
                 .path("paths");
-        assertEquals(2, paths.size());
+        assertEquals(3, paths.size());
+        assertEquals(
+                "pay.cancelRequest",
+                paths.path("/v1/functions/pay/cancel").at("/post/operationId").asText());
         assertFalse(paths.path("/v1/functions/quote").path("post").has("parameters"));
         JsonNode operation = paths.path("/v1/functions/pay").path("post");
         assertEquals("Idempotency-Key", operation.at("/parameters/0/name").asText());
@@ -345,7 +349,9 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
             }
         };
         assertEquals(
-                List.of("Payment", "PaymentResult", "Payment", "PaymentResult"),
+                Collections.nCopies(4, List.of("Payment", "PaymentResult")).stream()
+                        .flatMap(List::stream)
+                        .toList(),
                 OpenApiDocument.describeCatalog(new Catalog(echo)).path("paths").findValuesAsText("title"));
     }
 
@@ -368,7 +374,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     private void assertRefusal(int expectedStatus, ErrorCode expectedCode, Response response) throws IOException {
         assertEquals(expectedStatus, response.status());
         assertEquals(expectedCode.name(), response.parseJson().path("error").asText());
-        assertEquals("NOT_APPLIED", response.parseJson().path("outcome").asText());
+        assertEquals("UNKNOWN", response.parseJson().path("outcome").asText());
         assertEquals(List.of(), calledRequestIds);
     }
 }
