@@ -1,5 +1,5 @@
 import type { NodeSelector } from "./node-selector.js";
-import type { Attempt, Request, Transport } from "./transport.js";
+import type { Attempt, Failure, Request, Transport } from "./transport.js";
 
 /** With fewer requests in progress, a call is sent at once. So a slower cluster gets fewer, larger requests. */
 const MIN_BATCHING_REQUESTS = 4;
@@ -33,9 +33,11 @@ interface Batch {
 export class Batcher {
   readonly #transport: Transport;
   readonly #nodes: NodeSelector;
+  readonly #isSingleDelivery: boolean;
   #openBatch: Batch | undefined;
 
-  constructor(transport: Transport, nodes: NodeSelector) {
+  constructor(transport: Transport, nodes: NodeSelector, isSingleDelivery: boolean) {
+    this.#isSingleDelivery = isSingleDelivery;
     this.#transport = transport;
     this.#nodes = nodes;
   }
@@ -44,14 +46,17 @@ export class Batcher {
   startAttempt(request: Request, signal: AbortSignal, triedUrls: ReadonlySet<string>): RoutedAttempt {
     const { requestId, call } = request;
     if (call && (this.#openBatch || this.#isBusy())) {
-      const text = `{"function":${JSON.stringify(call.functionName)},"requestId":"${requestId}","arguments":${call.argumentsJson}}`;
+      const cancelField = call.isCancellation ? '"cancel":true,' : "";
+      const text = `{"function":${JSON.stringify(call.functionName)},"requestId":"${requestId}",${cancelField}"arguments":${call.argumentsJson}}`;
       const byteCount = Buffer.byteLength(text) + 1;
       // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
       if (byteCount < MAX_BATCH_BYTES / 8 && call.argumentsJson.startsWith("{")) {
         const batch = this.#reserveBytes(byteCount, triedUrls);
         // If one call has made the whole batch invalid, each call's own request shows which.
         const ending = this.#addCall(batch, text, signal).then((attempt) =>
-          isInvalidBatch(attempt) ? this.#sendSingleCall(batch.nodeUrl, request, signal) : attempt,
+          "code" in attempt && isInvalidBatch(attempt)
+            ? this.#resendAlone(batch.nodeUrl, request, signal, attempt)
+            : attempt,
         );
         return { nodeUrl: batch.nodeUrl, ending };
       }
@@ -60,11 +65,18 @@ export class Batcher {
     return { nodeUrl, ending: this.#sendSingleCall(nodeUrl, request, signal) };
   }
 
+  async #resendAlone(nodeUrl: string, request: Request, signal: AbortSignal, batchFailure: Failure): Promise<Attempt> {
+    const attempt = await this.#sendSingleCall(nodeUrl, request, signal);
+    return "code" in attempt && !attempt.isFinal && batchFailure.outcome === "UNKNOWN"
+      ? { ...attempt, outcome: "UNKNOWN" }
+      : attempt;
+  }
+
   async #sendSingleCall(nodeUrl: string, request: Request, signal: AbortSignal): Promise<Attempt> {
     if (signal.aborted) {
       return { code: "TIMEOUT", outcome: "NOT_APPLIED", detail: "not sent", retryDelayMs: 0 };
     }
-    const attempt = await this.#transport.sendAttempt(nodeUrl, request, signal);
+    const attempt = await this.#transport.sendAttempt(nodeUrl, request, this.#isSingleDelivery, signal);
     this.#handleRequestEnd();
     return attempt;
   }
@@ -133,6 +145,7 @@ export class Batcher {
         .sendBatch(
           batch.nodeUrl,
           calls.map((call) => call.text),
+          this.#isSingleDelivery,
           (index, attempt) => calls[index]?.finishAttempt(attempt),
         )
         .then((failure) => {
@@ -143,6 +156,6 @@ export class Batcher {
   }
 }
 
-function isInvalidBatch(attempt: Attempt): boolean {
-  return "code" in attempt && (attempt.httpStatus === 400 || attempt.httpStatus === 413);
+function isInvalidBatch(failure: Failure): boolean {
+  return failure.httpStatus === 400 || failure.httpStatus === 413;
 }

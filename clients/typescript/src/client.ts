@@ -1,10 +1,11 @@
+import { addAbortListener } from "./abort-listeners.js";
 import { Batcher } from "./batcher.js";
 import { validateCluster, type ClusterConfig } from "./cluster.js";
 import { HotshardError } from "./errors.js";
 import { formatJson } from "./json.js";
 import { NodeDiscovery } from "./node-discovery.js";
 import { NodeSelector } from "./node-selector.js";
-import { MAX_DELAY_MS, PendingCall } from "./pending-call.js";
+import { getInitialOutcome, MAX_DELAY_MS, PendingCall, type CallContext } from "./pending-call.js";
 import { createRequestId, isRequestId } from "./request-id.js";
 import { RetryBudget } from "./retry.js";
 import { Transport, type Request } from "./transport.js";
@@ -27,7 +28,16 @@ export interface ClientOptions {
   readonly attemptTimeoutMs?: number;
   /** The number of incomplete calls above which a new one is refused with OVERLOADED. Default: 10,000. */
   readonly maxPendingCalls?: number;
+  /**
+   * Declares that no proxy between this client and the nodes repeats a POST.
+   * Otherwise a node's refusal of a write has the outcome UNKNOWN. Default: false.
+   */
+  readonly singleDelivery?: boolean;
 }
+
+/** Either the request has had no effect and never will, or it had already executed. */
+export type Cancellation<Result> =
+  { readonly cancelled: true } | { readonly cancelled: false; readonly result: Result };
 
 export interface CallOptions {
   /** A UUIDv7. Pass the ID of an earlier call to get its result instead of a second execution. Default: a new one. */
@@ -40,26 +50,29 @@ export interface CallOptions {
 /** Calls an application's functions over HTTP. Create one per process. */
 export class HotshardClient<Application extends Record<keyof Application, FunctionSignature> = UntypedApplication> {
   readonly #transport: Transport;
-  readonly #nodes: NodeSelector;
-  readonly #batcher: Batcher;
+  readonly #context: CallContext;
   readonly #discovery: NodeDiscovery;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
   readonly #maxPendingCalls: number;
-  readonly #retryBudget = new RetryBudget();
   readonly #pendingCalls = new Set<AbortController>();
   #closed = false;
 
   constructor(cluster: ClusterConfig, options: ClientOptions = {}) {
-    const { timeoutMs = 10_000, attemptTimeoutMs = 3000, maxPendingCalls = 10_000 } = options;
+    const { timeoutMs = 10_000, attemptTimeoutMs = 3000, maxPendingCalls = 10_000, singleDelivery = false } = options;
+    if (typeof singleDelivery !== "boolean") {
+      throw new TypeError(`singleDelivery must be a boolean, not a ${typeof singleDelivery}`);
+    }
     this.#timeoutMs = requirePositive("timeoutMs", timeoutMs);
     this.#maxPendingCalls = requirePositive("maxPendingCalls", maxPendingCalls);
     const urls = validateCluster(cluster).nodes.map((node) => node.httpUrl);
-    this.#nodes = new NodeSelector(urls);
+    const nodes = new NodeSelector(urls);
     this.#attemptTimeoutMs = requirePositive("attemptTimeoutMs", attemptTimeoutMs);
-    this.#transport = new Transport(cluster, attemptTimeoutMs, this.#nodes);
-    this.#batcher = new Batcher(this.#transport, this.#nodes);
-    this.#discovery = new NodeDiscovery(urls, this.#transport, this.#nodes);
+    this.#transport = new Transport(cluster, attemptTimeoutMs, nodes);
+    const batcher = new Batcher(this.#transport, nodes, false);
+    const firstDeliveryBatcher = singleDelivery ? new Batcher(this.#transport, nodes, true) : batcher;
+    this.#context = { nodes, batcher, firstDeliveryBatcher, retryBudget: new RetryBudget() };
+    this.#discovery = new NodeDiscovery(urls, this.#transport, nodes);
   }
 
   /** Resolves with the function's result, a business rejection included, or rejects with a {@link HotshardError}. */
@@ -73,6 +86,20 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
       call: { functionName, argumentsJson: formatJson(functionArguments) },
     };
     return (await this.#executeRequest(request, options)) as Application[Name]["result"];
+  }
+
+  /**
+   * Ensures that the write with requestId never executes, unless it already has a result. functionName and
+   * functionArguments must be those of the call. After a {@link HotshardError} with the outcome UNKNOWN, cancel again.
+   */
+  async cancelRequest<Name extends keyof Application & string>(
+    functionName: Name,
+    functionArguments: Application[Name]["arguments"],
+    requestId: string,
+    options: Omit<CallOptions, "requestId"> = {},
+  ): Promise<Cancellation<Application[Name]["result"]>> {
+    const call = { functionName, argumentsJson: formatJson(functionArguments), isCancellation: true };
+    return (await this.#executeRequest({ requestId, call }, options)) as Cancellation<Application[Name]["result"]>;
   }
 
   /** Returns the OpenAPI description of the deployed functions. */
@@ -89,36 +116,36 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
   }
 
   async #executeRequest(request: Request, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<object> {
-    this.#admitRequest(request.requestId, signal);
+    this.#admitRequest(request, signal);
     const call = new AbortController();
-    const cancelCall = () => call.abort("CANCELLED");
     const timer = setTimeout(() => call.abort("TIMEOUT"), requirePositive("timeoutMs", timeoutMs));
-    signal?.addEventListener("abort", cancelCall);
+    const removeAbortListener = signal && addAbortListener(signal, () => call.abort("CANCELLED"));
     this.#pendingCalls.add(call);
-    this.#retryBudget.recordNewCall();
+    this.#context.retryBudget.recordNewCall();
     try {
-      const context = { nodes: this.#nodes, batcher: this.#batcher, retryBudget: this.#retryBudget };
       const timeSliceMs = timeoutMs / MIN_ATTEMPTS_PER_TIMEOUT;
       const hedgeDelayMs = timeSliceMs < this.#attemptTimeoutMs ? timeSliceMs : undefined;
-      return await new PendingCall(context, request, call, hedgeDelayMs).sendWithRetries();
+      return await new PendingCall(this.#context, request, call, hedgeDelayMs).sendWithRetries();
     } finally {
       this.#pendingCalls.delete(call);
-      signal?.removeEventListener("abort", cancelCall);
+      removeAbortListener?.();
       clearTimeout(timer);
     }
   }
 
-  #admitRequest(requestId: string, signal: AbortSignal | undefined): void {
+  #admitRequest(request: Request, signal: AbortSignal | undefined): void {
+    const { requestId } = request;
+    const outcome = getInitialOutcome(request);
     if (!isRequestId(requestId)) {
-      throw new HotshardError("INVALID_REQUEST_ID", "NOT_APPLIED", requestId, `requestId=${requestId} is not a UUIDv7`);
+      throw new HotshardError("INVALID_REQUEST_ID", outcome, requestId, `requestId=${requestId} is not a UUIDv7`);
     }
     if (this.#closed || signal?.aborted) {
       const detail = this.#closed ? "the client is closed" : "the signal is aborted";
-      throw new HotshardError("CANCELLED", "NOT_APPLIED", requestId, detail);
+      throw new HotshardError("CANCELLED", outcome, requestId, detail);
     }
     if (this.#pendingCalls.size >= this.#maxPendingCalls) {
       const detail = `the client has maxPendingCalls=${this.#maxPendingCalls} incomplete calls`;
-      throw new HotshardError("OVERLOADED", "NOT_APPLIED", requestId, detail);
+      throw new HotshardError("OVERLOADED", outcome, requestId, detail);
     }
   }
 }

@@ -1,4 +1,4 @@
-/** NOT_APPLIED: the call had no effect and will have none. UNKNOWN: a retry with the same request ID finds out. */
+/** NOT_APPLIED: the call had no effect and will have none. UNKNOWN: a retry or cancelRequest with its ID finds out. */
 export type Outcome = "NOT_APPLIED" | "UNKNOWN";
 
 /** The errors of the HTTP API, and CANCELLED for an aborted signal or a closed client. */
@@ -11,6 +11,7 @@ export type ErrorCode =
   | "TOO_LARGE"
   | "REQUEST_ID_CONFLICT"
   | "REQUEST_EXPIRED"
+  | "REQUEST_CANCELLED"
   | "OVERLOADED"
   | "UNAVAILABLE"
   | "TIMEOUT"

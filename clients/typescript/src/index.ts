@@ -1,4 +1,10 @@
-export { HotshardClient, type CallOptions, type ClientOptions, type FunctionSignature } from "./client.js";
+export {
+  HotshardClient,
+  type CallOptions,
+  type Cancellation,
+  type ClientOptions,
+  type FunctionSignature,
+} from "./client.js";
 export { readClusterFile, type ClusterConfig } from "./cluster.js";
 export { HotshardError, type ErrorCode, type Outcome } from "./errors.js";
 export { createRequestId, deriveRequestId } from "./request-id.js";

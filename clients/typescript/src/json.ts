@@ -20,8 +20,13 @@ function convertValue(this: unknown, key: string, source: unknown): unknown {
   if (types.isDate(source) && Number.isNaN(source.getTime())) {
     throw new RangeError(`field ${key} is an invalid Date`);
   }
+  if (types.isUint8Array(source)) {
+    return Buffer.from(source.buffer, source.byteOffset, source.byteLength).toString("base64");
+  }
   const value =
-    isObject(source) && typeof source.toJSON === "function" ? (source as { toJSON(): unknown }).toJSON() : source;
+    isObject(source) && !ArrayBuffer.isView(source) && typeof source.toJSON === "function"
+      ? (source as { toJSON(): unknown }).toJSON()
+      : source;
   if (types.isBoxedPrimitive(value) && !(types.isNumberObject(value) && !Number.isFinite(value.valueOf()))) {
     return convertValue.call(this, key, (value as object).valueOf());
   }

@@ -14,7 +14,14 @@ const MIN_UNRESPONSIVE_MS = 100;
 export interface CallContext {
   readonly nodes: NodeSelector;
   readonly batcher: Batcher;
+  /** Sends the attempts of the calls of which no other attempt can take effect. */
+  readonly firstDeliveryBatcher: Batcher;
   readonly retryBudget: RetryBudget;
+}
+
+/** The outcome of a cancellation is that of the request that it names, which an earlier call has sent. */
+export function getInitialOutcome(request: Request): Outcome {
+  return request.call?.isCancellation ? "UNKNOWN" : "NOT_APPLIED";
 }
 
 /** The attempts of one call. */
@@ -28,7 +35,7 @@ export class PendingCall {
   readonly #unauthenticatedUrls = new Set<string>();
   /** Unanswered attempts that stay open beside a later one. A result of any of them ends the call. */
   readonly #overdueAttempts: RoutedAttempt[] = [];
-  #outcome: Outcome = "NOT_APPLIED";
+  #outcome: Outcome;
 
   /**
    * The reason of controller's signal is the error code with which the call ends. After hedgeDelayMs without a
@@ -37,18 +44,19 @@ export class PendingCall {
   constructor(context: CallContext, request: Request, controller: AbortController, hedgeDelayMs: number | undefined) {
     this.#context = context;
     this.#request = request;
+    this.#outcome = getInitialOutcome(request);
     this.#controller = controller;
     this.#hedgeDelayMs = hedgeDelayMs;
   }
 
   async sendWithRetries(): Promise<object> {
-    const { nodes, batcher, retryBudget } = this.#context;
+    const { nodes, retryBudget } = this.#context;
     const { signal } = this.#controller;
     let detail = "";
     let refusal: Failure | undefined;
     for (let retryIndex = 0; !signal.aborted; retryIndex++) {
       const startMs = performance.now();
-      const routed = batcher.startAttempt(this.#request, signal, this.#triedUrls);
+      const routed = this.#selectBatcher().startAttempt(this.#request, signal, this.#triedUrls);
       const { nodeUrl } = routed;
       this.#triedUrls.add(nodeUrl);
       const attempt = await this.#waitForAttempt(routed);
@@ -59,9 +67,14 @@ export class PendingCall {
       if ("value" in attempt) {
         return this.#acceptResult(attempt.value);
       }
-      // A refusal says nothing about earlier attempts. FUNCTION_FAILED does, because it is stored like a result.
-      if (attempt.outcome === "UNKNOWN" || attempt.code === "FUNCTION_FAILED") {
-        this.#outcome = attempt.outcome;
+      // A refusal says nothing about earlier attempts. The request's stored error does.
+      if (attempt.isFinal) {
+        nodes.recordAcceptedToken();
+        this.#controller.abort("CANCELLED");
+        throw new HotshardError(attempt.code, attempt.outcome, this.#request.requestId, attempt.detail);
+      }
+      if (attempt.outcome === "UNKNOWN") {
+        this.#outcome = "UNKNOWN";
       }
       if (attempt.code === "UNAUTHENTICATED") {
         // The address can lead to a node of another cluster.
@@ -108,6 +121,11 @@ export class PendingCall {
       }
     }
     return this.#failCall(signal.reason as "TIMEOUT" | "CANCELLED", detail);
+  }
+
+  #selectBatcher(): Batcher {
+    const isFirstDelivery = this.#outcome === "NOT_APPLIED" && this.#overdueAttempts.length === 0;
+    return isFirstDelivery ? this.#context.firstDeliveryBatcher : this.#context.batcher;
   }
 
   /** Resolves with undefined if routed has become overdue. */
@@ -162,7 +180,7 @@ export class PendingCall {
       if ("value" in attempt) {
         return attempt.value;
       }
-      if (attempt.outcome === "UNKNOWN" && code !== "FUNCTION_FAILED") {
+      if (attempt.outcome === "UNKNOWN") {
         this.#outcome = "UNKNOWN";
       }
     }

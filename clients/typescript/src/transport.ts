@@ -8,17 +8,22 @@ import type { NodeSelector } from "./node-selector.js";
 /** Shorter than the server's, so that the client is the one that closes an idle connection. */
 const IDLE_TIMEOUT_MS = 20_000;
 const MAX_CONNECTIONS_PER_NODE = 256;
+const SINGLE_DELIVERY_HEADERS = { "hotshard-single-delivery": "true" };
+/** The errors that a shard can store as a request's result. */
+const STORABLE_CODES = new Set(["INVALID_ARGUMENT", "TOO_LARGE", "FUNCTION_FAILED", "REQUEST_CANCELLED"]);
 
 export interface Request {
   readonly requestId: string;
   /** Absent in a request for the OpenAPI description. */
-  readonly call?: { readonly functionName: string; readonly argumentsJson: string };
+  readonly call?: { readonly functionName: string; readonly argumentsJson: string; readonly isCancellation?: boolean };
 }
 
 export interface Failure {
   readonly code: ErrorCode;
   /** What is known about this attempt alone. */
   readonly outcome: Outcome;
+  /** Whether the error is the request's stored result, so that outcome covers all attempts. */
+  readonly isFinal?: boolean;
   readonly detail: string;
   readonly retryDelayMs: number;
   /** The status of Hotshard's response, if there was one. It is 200 for a line of a batch. */
@@ -49,28 +54,37 @@ export class Transport {
     this.#httpsAgent = new https.Agent({ ...options, ca: cluster.caCertificate });
   }
 
-  sendAttempt(nodeUrl: string, request: Request, signal: AbortSignal): Promise<Attempt> {
+  sendAttempt(nodeUrl: string, request: Request, isSingleDelivery: boolean, signal: AbortSignal): Promise<Attempt> {
     const { requestId, call } = request;
-    const path = call ? `/v1/functions/${encodeURIComponent(call.functionName)}` : "/v1/openapi.json";
+    const suffix = call?.isCancellation ? "/cancel" : "";
+    const path = call ? `/v1/functions/${encodeURIComponent(call.functionName)}${suffix}` : "/v1/openapi.json";
     return this.#sendRequest(
       nodeUrl,
       path,
-      { "idempotency-key": requestId },
+      { "idempotency-key": requestId, ...(isSingleDelivery && SINGLE_DELIVERY_HEADERS) },
       call?.argumentsJson,
-      readResponse,
+      (response) => readResponse(response, isSingleDelivery),
       signal,
     );
   }
 
   fetchNodeList(nodeUrl: string): Promise<Attempt> {
-    return this.#sendRequest(nodeUrl, "/v1/nodes", {}, undefined, readResponse);
+    return this.#sendRequest(nodeUrl, "/v1/nodes", {}, undefined, (response) => readResponse(response, false));
   }
 
   /** Passes each answer to onAnswer as it arrives. Resolves with the failure of the calls that got none. */
-  sendBatch(nodeUrl: string, callTexts: readonly string[], onAnswer: AnswerListener): Promise<Attempt> {
+  sendBatch(
+    nodeUrl: string,
+    callTexts: readonly string[],
+    isSingleDelivery: boolean,
+    onAnswer: AnswerListener,
+  ): Promise<Attempt> {
     const readBatch = (response: http.IncomingMessage) =>
-      response.statusCode === 200 ? readLines(response, onAnswer) : readResponse(response);
-    return this.#sendRequest(nodeUrl, "/v1/functions", {}, `[${callTexts.join()}]`, readBatch);
+      response.statusCode === 200
+        ? readLines(response, isSingleDelivery, onAnswer)
+        : readResponse(response, isSingleDelivery);
+    const headers = isSingleDelivery ? SINGLE_DELIVERY_HEADERS : {};
+    return this.#sendRequest(nodeUrl, "/v1/functions", headers, `[${callTexts.join()}]`, readBatch);
   }
 
   #sendRequest(
@@ -170,30 +184,26 @@ function readText(response: http.IncomingMessage): Promise<string> {
   });
 }
 
-/** Returns whether the node's peer is another socket than the client's. response must still have its socket. */
-function isProxied(response: http.IncomingMessage): boolean {
-  const peerPort = response.headers["hotshard-peer-port"];
-  return peerPort !== undefined && Number(peerPort) !== response.socket.localPort;
-}
-
 /** Rejects if the response is not Hotshard's. A proxy's error page says nothing about the outcome. */
-async function readResponse(response: http.IncomingMessage): Promise<Attempt> {
-  const hasProxy = isProxied(response);
+async function readResponse(response: http.IncomingMessage, isSingleDelivery: boolean): Promise<Attempt> {
   const bodyText = await readText(response);
   const body = response.headers["content-type"]?.startsWith("application/json") ? parseJson(bodyText) : undefined;
   if (isObject(body) && response.statusCode === 200) {
     return { value: body };
   }
-  return parseFailure(body, Number(response.headers["retry-after"]), response, hasProxy);
+  return parseFailure(body, Number(response.headers["retry-after"]), response, isSingleDelivery);
 }
 
-function readLines(response: http.IncomingMessage, onAnswer: AnswerListener): Promise<Failure> {
-  const hasProxy = isProxied(response);
+function readLines(
+  response: http.IncomingMessage,
+  isSingleDelivery: boolean,
+  onAnswer: AnswerListener,
+): Promise<Failure> {
   const readLine = (lineText: string) => {
     const { index, result, error, retryAfterSeconds } = parseJson(lineText) as Record<string, unknown>;
     onAnswer(
       Number(index),
-      isObject(result) ? { value: result } : parseFailure(error, Number(retryAfterSeconds), response, hasProxy),
+      isObject(result) ? { value: result } : parseFailure(error, Number(retryAfterSeconds), response, isSingleDelivery),
     );
   };
   return new Promise((resolve, reject) => {
@@ -218,7 +228,7 @@ function parseFailure(
   body: unknown,
   retryAfterSeconds: number,
   response: http.IncomingMessage,
-  hasProxy: boolean,
+  isSingleDelivery: boolean,
 ): Failure {
   if (
     !isObject(body) ||
@@ -230,9 +240,9 @@ function parseFailure(
   const retryDelaySeconds = body.error === "OVERLOADED" ? retryAfterSeconds : 0;
   return {
     code: body.error as ErrorCode,
-    // A refusal covers one delivery, and a proxy may have delivered the request to another node too.
-    // Only FUNCTION_FAILED is known to be stored, since a front end refuses arguments without a shard.
-    outcome: hasProxy && body.error !== "FUNCTION_FAILED" ? "UNKNOWN" : body.outcome,
+    outcome: body.outcome,
+    // Without the header, a node's NOT_APPLIED covers every delivery of the request.
+    isFinal: !isSingleDelivery && body.outcome === "NOT_APPLIED" && STORABLE_CODES.has(body.error),
     detail: String(body.message),
     retryDelayMs: retryDelaySeconds > 0 ? retryDelaySeconds * 1000 : 0,
     httpStatus: response.statusCode,

@@ -15,6 +15,7 @@ interface Body {
 
 interface Schema {
   readonly type?: string;
+  readonly contentEncoding?: string;
   readonly enum?: readonly string[];
   readonly oneOf?: readonly Schema[];
   readonly items?: Schema;
@@ -24,6 +25,7 @@ interface Schema {
 
 type Direction = "arguments" | "result";
 
+const CANCELLATION_PATH = /^\/v1\/functions\/[^/]+\/cancel$/;
 const IDENTIFIER = /^[A-Za-z_$][\w$]*$/;
 
 /** Returns a TypeScript module that exports the application's type, for `HotshardClient<typeName>`. */
@@ -31,8 +33,9 @@ export function generateTypes(document: OpenApiDocument, typeName: string): stri
   if (!IDENTIFIER.test(typeName)) {
     throw new TypeError(`name=${typeName} is not an identifier`);
   }
-  const functions = Object.values(document.paths)
-    .map((path) => path.post)
+  const functions = Object.entries(document.paths)
+    .filter(([path]) => !CANCELLATION_PATH.test(path))
+    .map(([, item]) => item.post)
     .sort((first, second) => (first.operationId < second.operationId ? -1 : 1))
     .map(({ operationId, requestBody, responses }) => {
       const members = [formatBody(requestBody, "arguments"), formatBody(responses[200], "result")];
@@ -51,6 +54,9 @@ function formatType(schema: Schema, direction: Direction): string {
     schema.enum?.map((name) => JSON.stringify(name));
   if (alternatives !== undefined) {
     return alternatives.join(" | ");
+  }
+  if (schema.contentEncoding === "base64" && direction === "arguments") {
+    return "Uint8Array | string";
   }
   switch (schema.type) {
     case "boolean":

@@ -16,7 +16,10 @@ describe("a local cluster", () => {
 
   before(async () => {
     cluster = await LocalCluster.startCluster();
-    client = new HotshardClient(await readClusterFile(cluster.getFilePath()), { timeoutMs: 60_000 });
+    client = new HotshardClient(await readClusterFile(cluster.getFilePath()), {
+      timeoutMs: 60_000,
+      singleDelivery: true,
+    });
   });
 
   after(async () => {
@@ -85,7 +88,7 @@ describe("a local cluster", () => {
     await assert.rejects(client.call("getWallet", { fanId: 1 }, { requestId: "1" }), { code: "INVALID_REQUEST_ID" });
     const section = "x".repeat(8 << 20);
     await assert.rejects(client.call("getSeatMap", { eventId: 1, section }), { code: "TOO_LARGE", outcome });
-    const unauthorizedClient = new HotshardClient({ ...cluster.config, token: "wrong" });
+    const unauthorizedClient = new HotshardClient({ ...cluster.config, token: "wrong" }, { singleDelivery: true });
     await assert.rejects(unauthorizedClient.call("getWallet", { fanId: 1 }), { code: "UNAUTHENTICATED", outcome });
     unauthorizedClient.close();
   });

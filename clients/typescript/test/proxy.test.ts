@@ -18,8 +18,13 @@ async function startServer(context: TestContext, listener: RequestListener): Pro
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-function createClient(context: TestContext, token: string, httpUrl: string): HotshardClient<Ticketing> {
-  const client = new HotshardClient<Ticketing>({ token, nodes: [{ httpUrl }] }, NO_TIMEOUTS);
+function createClient(
+  context: TestContext,
+  token: string,
+  httpUrl: string,
+  singleDelivery?: boolean,
+): HotshardClient<Ticketing> {
+  const client = new HotshardClient<Ticketing>({ token, nodes: [{ httpUrl }] }, { ...NO_TIMEOUTS, singleDelivery });
   context.after(() => client.close());
   return client;
 }
@@ -82,13 +87,13 @@ describe("a cluster behind a proxy", () => {
     await Promise.all(calls.map((call) => assert.rejects(call, { code: "UNKNOWN_FUNCTION", outcome: "UNKNOWN" })));
   });
 
-  test("reports NOT_APPLIED for a front end's refusal only without a proxy", async (context) => {
+  test("reports NOT_APPLIED for a front end's refusal only with singleDelivery", async (context) => {
     const { token } = cluster.config;
     const client = createClient(context, token, await startRepeatingProxy(context, token));
     await assertDepositsFail(client, -1, { code: "INVALID_ARGUMENT", outcome: "UNKNOWN" });
-    const validClient = createClient(context, token, cluster.getNode(0).httpUrl);
+    const validClient = createClient(context, token, cluster.getNode(0).httpUrl, true);
     await assertDepositsFail(validClient, -1, { code: "INVALID_ARGUMENT", outcome: "NOT_APPLIED" });
-    const directClient = createClient(context, "invalid", cluster.getNode(0).httpUrl);
+    const directClient = createClient(context, "invalid", cluster.getNode(0).httpUrl, true);
     await assertDepositsFail(directClient, 1, { code: "UNAUTHENTICATED", outcome: "NOT_APPLIED" });
   });
 
@@ -101,7 +106,29 @@ describe("a cluster behind a proxy", () => {
     const { outcome } = (await response.json()) as { outcome: string };
     const directClient = createClient(context, cluster.config.token, cluster.getNode(0).httpUrl);
     assert.deepEqual(await directClient.call("getWallet", { fanId: 2 }), { status: "OK", balanceCents: 1n });
-    assert.throws(() => assert.notEqual(outcome, "NOT_APPLIED"), "the known issue is fixed: remove its README row");
-    context.skip("expected to fail: a known issue of the README");
+    assert.equal(outcome, "UNKNOWN");
+  });
+
+  test("cancels requests singly and in batches, although each cancellation is repeated", async (context) => {
+    const { token } = cluster.config;
+    const client = createClient(context, token, await startRepeatingProxy(context, token));
+    const deposit = { fanId: 3, amountCents: 5 };
+    const executedId = createRequestId();
+    const result = await client.call("depositFunds", deposit, { requestId: executedId });
+    const unusedIds = Array.from({ length: CALL_COUNT }, createRequestId);
+
+    const answers = [...unusedIds, executedId].map((requestId) =>
+      client.cancelRequest("depositFunds", deposit, requestId),
+    );
+
+    assert.deepEqual(await Promise.all(answers), [
+      ...unusedIds.map(() => ({ cancelled: true })),
+      { cancelled: false, result },
+    ]);
+    const expectedError = { code: "REQUEST_CANCELLED", outcome: "NOT_APPLIED" };
+    await Promise.all(
+      unusedIds.map((requestId) => assert.rejects(client.call("depositFunds", deposit, { requestId }), expectedError)),
+    );
+    assert.deepEqual(await client.call("getWallet", { fanId: 3 }), { status: "OK", balanceCents: 5n });
   });
 });

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { HotshardClient, type ClientOptions, type ErrorCode, type Outcome } from "../src/index.js";
+import { createRequestId, HotshardClient, type ClientOptions, type ErrorCode, type Outcome } from "../src/index.js";
 import { RetryBudget } from "../src/retry.js";
 import { findFreePorts, waitUntil } from "./local-cluster.js";
 
@@ -26,7 +26,7 @@ function createErrorResponder(error: ErrorCode, outcome: Outcome = "NOT_APPLIED"
 /** Starts mock nodes that answer successive attempts with responders, of which the last one repeats. */
 async function startMockNodes(context: TestContext, responders: Responder[], options?: ClientOptions, nodeCount = 2) {
   const basePort = await findFreePorts(nodeCount);
-  const attempts: { port: number; requestId: unknown }[] = [];
+  const attempts: { port: number; requestId: unknown; isSingleDelivery: boolean }[] = [];
   const nodes = [];
   for (let port = basePort; port < basePort + nodeCount; port++) {
     const server = createServer({ keepAliveTimeout: 0 }, (request, response) => {
@@ -36,7 +36,8 @@ async function startMockNodes(context: TestContext, responders: Responder[], opt
       }
       void json(request).then((body) => {
         const calls = Array.isArray(body) ? body : [{ requestId: request.headers["idempotency-key"] }];
-        attempts.push(...calls.map(({ requestId }: { requestId: unknown }) => ({ port, requestId })));
+        const isSingleDelivery = request.headers["hotshard-single-delivery"] === "true";
+        attempts.push(...calls.map(({ requestId }: { requestId: unknown }) => ({ port, requestId, isSingleDelivery })));
         responders[Math.min(attempts.length, responders.length) - 1]?.(response);
       });
     });
@@ -86,6 +87,46 @@ test("reports NOT_APPLIED when every attempt was refused, and does not retry a f
 test("lets a stored function failure settle an unknown attempt", async (context) => {
   const { client } = await startMockNodes(context, [resetConnection, createErrorResponder("FUNCTION_FAILED")]);
   await assert.rejects(client.call("f", {}), { code: "FUNCTION_FAILED", outcome: "NOT_APPLIED" });
+});
+
+for (const singleDelivery of [false, true]) {
+  test(`with singleDelivery=${String(singleDelivery)}, claims none after an unknown attempt`, async (context) => {
+    const responders = [createErrorResponder("UNAVAILABLE"), resetConnection, sendResult];
+    const { client, attempts } = await startMockNodes(context, responders, { singleDelivery });
+    await client.call("f", {});
+    assert.deepEqual(
+      attempts.map((attempt) => attempt.isSingleDelivery),
+      [singleDelivery, singleDelivery, false],
+    );
+  });
+}
+
+test("reports UNKNOWN for a cancellation that was refused or never sent", async (context) => {
+  const { client, attempts } = await startMockNodes(context, [createErrorResponder("UNKNOWN_FUNCTION")], {
+    singleDelivery: true,
+  });
+  await assert.rejects(client.cancelRequest("f", {}, createRequestId()), {
+    code: "UNKNOWN_FUNCTION",
+    outcome: "UNKNOWN",
+  });
+  assert.equal(attempts[0]?.isSingleDelivery, false);
+  client.close();
+  await assert.rejects(client.cancelRequest("f", {}, createRequestId()), { code: "CANCELLED", outcome: "UNKNOWN" });
+});
+
+test("adds one listener to a signal that many calls share, until the last has ended", async (context) => {
+  const { client, attempts } = await startMockNodes(context, [ignoreRequest]);
+  const controller = new AbortController();
+  const { signal } = controller;
+  const rejections = Array.from({ length: 100 }, () =>
+    assert.rejects(client.call("f", {}, { signal }), { code: "CANCELLED" }),
+  );
+  await assert.rejects(client.call("f", {}, { signal, timeoutMs: 1 }), { code: "TIMEOUT" });
+  await waitUntil("the calls arrive", () => attempts.length >= rejections.length);
+  assert.equal(getEventListeners(signal, "abort").length, 1);
+  controller.abort();
+  await Promise.all(rejections);
+  assert.equal(getEventListeners(signal, "abort").length, 0);
 });
 
 test("reports NOT_APPLIED when no connection was established", async () => {

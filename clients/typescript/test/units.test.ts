@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 import { createRequestId, deriveRequestId, HotshardClient, readClusterFile } from "../src/index.js";
 import { formatJson, parseJson } from "../src/json.js";
 import { NodeSelector } from "../src/node-selector.js";
@@ -36,13 +37,39 @@ test("sends a value exactly or refuses it", () => {
 
 test("refuses a value that JSON would change or drop", () => {
   const values: unknown[] = [new Map([[1, 2]]), new Set([1]), () => 1, Symbol(), Object(NaN), Promise.resolve(1), /a/];
-  for (const value of [...values, new Uint8Array(1), new Error("text"), { toJSON: () => new Set() }]) {
+  for (const value of [...values, new Error("text"), { toJSON: () => new Set() }]) {
     assert.throws(() => formatJson({ order: { limit: value } }), /field limit has type \w+, which JSON would/);
     assert.throws(() => formatJson([value]), TypeError);
   }
   assert.throws(() => formatJson([undefined]), /field 0 has type Undefined/);
   const boxedValues = [Object(1), Object("a"), Object(2n)] as unknown[];
   assert.equal(formatJson({ a: undefined, b: boxedValues, c: { toJSON: () => NaN } }), '{"b":[1,"a",2],"c":"NaN"}');
+});
+
+test("sends only the viewed bytes of a Buffer or a Uint8Array, in Base64", () => {
+  const bytes = Uint8Array.of(9, 251, 255, 0, 9);
+  const views = [
+    bytes.subarray(1, 4),
+    Buffer.from(bytes).subarray(1, 4),
+    runInNewContext("Uint8Array.of(251, 255, 0)") as unknown,
+  ];
+  for (const view of views) {
+    assert.equal(formatJson({ photo: view, pages: [view] }), '{"photo":"+/8A","pages":["+/8A"]}');
+  }
+  assert.equal(formatJson({ photo: Buffer.alloc(0) }), '{"photo":""}');
+  structuredClone(bytes.buffer, { transfer: [bytes.buffer] });
+  assert.throws(() => formatJson({ photo: bytes }), /detached/);
+});
+
+test("refuses other binary values and sparse arrays", () => {
+  const buffer = new ArrayBuffer(8);
+  const viewTypes = [DataView, Int8Array, Uint8ClampedArray, Int32Array, Float64Array, BigInt64Array];
+  const views = viewTypes.map((viewType) => Reflect.construct(viewType, [buffer]) as object);
+  const viewWithToJson = Object.assign(new Int32Array(1), { toJSON: () => ({}) });
+  for (const photo of [...views, viewWithToJson, buffer, new SharedArrayBuffer(8), new Blob(["a"])]) {
+    assert.throws(() => formatJson({ photo }), /field photo has type \w+, which JSON would/);
+  }
+  assert.throws(() => formatJson({ seats: Array<number>(2) }), /field 0 has type Undefined/);
 });
 
 test("refuses an inherited field, and accepts a class with methods", () => {
