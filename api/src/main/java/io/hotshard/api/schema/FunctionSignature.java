@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a node needs to encode and route the calls of one function, in all its versions, without application code.
  *
  * @param function null if the running version lacks it
+ * @param isHomeKnown false if only schemas without homes declare the function. home is then COMPUTED, and a deploy can change it.
  * @param mayChangeArguments whether the running constructor can change the encoding of the arguments
  * @param versions the distinct declarations that clients could call, the running one first
  */
@@ -22,7 +23,7 @@ public record FunctionSignature(
         @Nullable TransactionFunction<?, ?> function,
         boolean readOnly,
         PartitionKind homeKind,
-        HomeRule home,
+        HomeRule home, boolean isHomeKnown,
         boolean mayChangeArguments,
         List<Version> versions) {
     public record Version(ValueSchema arguments, ValueSchema value, List<String> rejections) {}
@@ -33,13 +34,14 @@ public record FunctionSignature(
         FunctionSchema first = declarations.get(0);
         List<FunctionSchema> callable = new ArrayList<>(declarations);
         callable.removeIf(FunctionSchema::internal);
-        return new FunctionSignature(
+        HomeRule home = findEffectiveHome(callable);
+return new FunctionSignature(
                 first.name().hashCode(),
                 first.name(),
                 function,
                 first.readOnly(),
                 PartitionKind.define(first.homeKind()),
-                Objects.requireNonNullElse(findEffectiveHome(callable), HomeRule.COMPUTED),
+                Objects.requireNonNullElse(home, HomeRule.COMPUTED), home != null,
                 function != null
                         && !first.readOnly()
                         && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),

@@ -139,7 +139,7 @@ public final class ClientCall extends FunctionCall {
         return frame;
     }
 
-    /** Makes retry get this call's reply. The request may then execute whenever one of the two attempts could. */
+    /** Makes retry get this call's reply.  */
     public void addRetry(ClientCall retry) {
         retries.add(retry.getCaller());
         if (retry.isCancellation()) {
@@ -186,11 +186,11 @@ public final class ClientCall extends FunctionCall {
         return functionId == CallFrame.LEGACY_LOOKUP_FUNCTION_ID;
     }
 
-    /** Returns whether the call stores a cancellation if its request has no result. An unknown function has no known home. */
+    /** Returns whether the call stores a cancellation if its request has no result. That requires the request's only home. */
     public boolean isCancellation() {
         return (flags & CallFlags.CANCEL) != 0
                 && signature != null
-                && !signature.readOnly()
+                && signature.isHomeKnown() && !signature.readOnly()
                 && !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.PERMISSION_DENIED);
     }
 

@@ -1,0 +1,119 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
+import static io.hotshard.testkit.TallyApplication.MAX_AMOUNT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.Empty;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.Schema;
+import io.hotshard.testkit.TallyApplication.Entry;
+import io.hotshard.testkit.TallyApplication.RawEntry;
+import io.hotshard.testkit.TallyApplication.Tally;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The two fingerprints of a result, and the home records of a function with a computed home. */
+final class RequestIdentityTest {
+    record Seats(int[] numbers) {}
+
+    record SortedSeats(int[] numbers) {
+        SortedSeats {
+            Arrays.sort(numbers);
+        }
+    }
+
+    record Version(List<Table<?>> getTables, List<TransactionFunction<?, ?>> getFunctions) implements Application {}
+
+    private static final Schema COMPUTED_SCHEMA = TallyApplication.createCatalog(0).getSchema();
+
+    @AutoClose
+    private final TallyCluster cluster = new TallyCluster(TallyApplication.createCatalog(0));
+
+    private final RequestId requestId = cluster.createRequestId();
+
+    @Test
+    void followsHomeRecordUnderVersionThatComputesAnotherHome() {
+        Result<Tally> expectedResult = cluster.addEntry(5, requestId).requireResult();
+
+        cluster.deployCatalog(TallyApplication.createCatalog(1));
+
+        assertEquals(expectedResult, cluster.addEntry(5, requestId).requireResult());
+        assertEquals(expectedResult, cluster.submitCancellation(5, requestId).get().requireResult());
+        assertEquals(List.of(expectedResult.getValue()), cluster.exportTallies());
+    }
+
+    @Test
+    void refusesIdThatIsReusedForAnotherComputedHome() {
+        cluster.addEntry(5, requestId).requireResult();
+
+        RawEntry otherEntry = new RawEntry(TallyCluster.ENTRY_ID + 1, 5);
+        assertError(ErrorCode.REQUEST_ID_CONFLICT, cluster.cluster.getRequests().submitCall(ADD_RAW_ENTRY, otherEntry, requestId).get());
+    }
+
+    @Test
+    void matchesSentAndConstructedArgumentsAfterTheConstructorIsGone() {
+        cluster.deployCatalog(createCatalog(1, TallyApplication.withHome(Entry::entryId).function()));
+        Result<Tally> expectedResult = cluster.addEntry(500, requestId).requireResult();
+        assertEquals(expectedResult, cluster.addEntry(600, requestId).requireResult());
+
+        cluster.deployCatalog(createCatalog(2, ADD_RAW_ENTRY));
+
+        assertEquals(expectedResult, cluster.addEntry(500, requestId).requireResult());
+        assertEquals(expectedResult, cluster.addEntry(MAX_AMOUNT, requestId).requireResult());
+        assertError(ErrorCode.REQUEST_ID_CONFLICT, cluster.addEntry(600, requestId));
+    }
+
+    @Test
+    void matchesArrayThatTheConstructorHasChangedInPlace() {
+        TransactionFunction<Seats, Empty> unsorted = defineSeatFunction(Seats.class);
+        Requests requests = cluster.cluster.getRequests();
+        cluster.deployCatalog(createCatalog(1, defineSeatFunction(SortedSeats.class)));
+        requests.submitCall(unsorted, new Seats(new int[] {2, 1}), requestId).get().requireResult();
+
+        assertEquals(Result.ok(), requests.submitCall(unsorted, new Seats(new int[] {1, 2}), requestId).get().requireResult());
+    }
+
+    @Test
+    void keepsCancellationOfRemovedFunctionAfterRollback() {
+        cluster.deployCatalog(createCatalog(1).withHistory(List.of(COMPUTED_SCHEMA), LegacyResults.NONE));
+        assertError(ErrorCode.REQUEST_CANCELLED, cluster.submitCancellation(5, requestId).get());
+
+        cluster.deployCatalog(TallyApplication.createCatalog(2));
+
+        assertError(ErrorCode.REQUEST_CANCELLED, cluster.addEntry(5, requestId));
+        assertEquals(List.of(), cluster.exportTallies());
+    }
+
+    /** A rollback could give the function a home in which the cancellation is not stored. */
+    @Test
+    void cancelsNoRequestOfFunctionThatOnlyAReleasedSchemaDeclares() {
+        cluster.deployCatalog(createCatalog(1).withHistory(List.of(COMPUTED_SCHEMA.removeHomes()), LegacyResults.NONE));
+
+        assertError(ErrorCode.UNKNOWN_FUNCTION, cluster.submitCancellation(5, requestId).get());
+    }
+
+    private static <A extends Record> TransactionFunction<A, Empty> defineSeatFunction(Class<A> argumentType) {
+        return TransactionFunction.define("takeSeats", argumentType, Empty.class)
+                .homeIn(TallyApplication.KIND, _ -> 1)
+                .writes((_, _) -> Result.ok());
+    }
+
+    private static Catalog createCatalog(long version, TransactionFunction<?, ?>... functions) {
+        return new Catalog(new Version(List.of(TallyApplication.TALLIES), List.of(functions)), version, FunctionMonitor.NONE);
+    }
+
+    static void assertError(ErrorCode expectedCode, CallOutcome<?> outcome) {
+        assertEquals(expectedCode, outcome.error() == null ? outcome.result() : outcome.error().getErrorCode());
+    }
+}
