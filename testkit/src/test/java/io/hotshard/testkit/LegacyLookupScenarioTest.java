@@ -34,10 +34,11 @@ import org.junit.jupiter.api.Test;
 /** A shard's part of the lookup of results from before an upgrade. The test stands in for the node's part. */
 final class LegacyLookupScenarioTest implements LegacyResults {
     private static final Result<Tally> LEGACY_RESULT = Result.ok(new Tally(TallyCluster.ENTRY_ID, 5, 1, 77));
-    private static final Catalog DECLARED = new Catalog(TallyApplication.withHome(Entry::entryId), 0, FunctionMonitor.NONE);
+    private static final Catalog DECLARED =
+            new Catalog(TallyApplication.withHome(Entry::entryId), 1, FunctionMonitor.NONE);
 
     @AutoClose
-    private final TallyCluster cluster = new TallyCluster(DECLARED);
+    private final TallyCluster cluster = new TallyCluster(new Catalog(TallyApplication.withHome(Entry::entryId)));
 
     private final RequestId requestId = cluster.createRequestId();
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();
@@ -61,8 +62,14 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     void answersRetryAndCancellationWithLegacyResultAndStoresNoHomeRecord() {
         upgradeTo(TallyApplication.createCatalog(1));
 
-        assertEquals(LEGACY_RESULT, finishLookup(cluster.submitEntry(5, requestId), encodeLegacyReply()).requireResult());
-        assertEquals(LEGACY_RESULT, finishLookup(cluster.submitCancellation(5, requestId), encodeLegacyReply()).requireResult());
+        assertEquals(
+                LEGACY_RESULT,
+                finishLookup(cluster.submitEntry(5, requestId), encodeLegacyReply())
+                        .requireResult());
+        assertEquals(
+                LEGACY_RESULT,
+                finishLookup(cluster.submitCancellation(5, requestId), encodeLegacyReply())
+                        .requireResult());
         assertEquals(List.of(), cluster.exportTallies());
     }
 
@@ -117,7 +124,9 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     }
 
     private void awaitLookup() {
-        cluster.cluster.getEvents().runUntil(() -> !pendingLookups.isEmpty(), Scenario.TIMEOUT_MS, () -> "no lookup has started");
+        cluster.cluster
+                .getEvents()
+                .runUntil(() -> !pendingLookups.isEmpty(), Scenario.TIMEOUT_MS, () -> "no lookup has started");
     }
 
     private CallOutcome<Tally> finishLookup(Supplier<CallOutcome<Tally>> call, byte[] reply) {
@@ -130,13 +139,21 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     private Object fetchLegacyResult(long amount) {
         ByteWriter arguments = new ByteWriter();
         ADD_RAW_ENTRY.getArgumentCodec().encode(new RawEntry(TallyCluster.ENTRY_ID, amount), arguments);
-        long fingerprint = new Fingerprinter().computeFingerprint(ADD_RAW_ENTRY.getId(), arguments.getArray(), 0, arguments.getLength());
-        EncodedCall lookup = EncodedCall.createLegacyLookup(TallyApplication.KIND.hashPartition(TallyCluster.ENTRY_ID), List.of(0L, fingerprint));
+        long fingerprint = new Fingerprinter()
+                .computeFingerprint(ADD_RAW_ENTRY.getId(), arguments.getArray(), 0, arguments.getLength());
+        EncodedCall lookup = EncodedCall.createLegacyLookup(
+                TallyApplication.KIND.hashPartition(TallyCluster.ENTRY_ID), List.of(0L, fingerprint));
         CompletableFuture<Result<Tally>> reply = new CompletableFuture<>();
-        new SimulatedClient(cluster.cluster, cluster.cluster.getClientEndpoints().getFirst(), new SplittableRandom(1))
-                .submitCall(new FunctionCall<>(lookup, ADD_RAW_ENTRY.getResultCodec(), requestId, new FutureCallback<>(reply)), Scenario.TIMEOUT_MS * EventQueue.MS);
+        new SimulatedClient(
+                        cluster.cluster, cluster.cluster.getClientEndpoints().getFirst(), new SplittableRandom(1))
+                .submitCall(
+                        new FunctionCall<>(
+                                lookup, ADD_RAW_ENTRY.getResultCodec(), requestId, new FutureCallback<>(reply)),
+                        Scenario.TIMEOUT_MS * EventQueue.MS);
         cluster.cluster.getEvents().runUntil(reply::isDone, Scenario.TIMEOUT_MS, () -> "the lookup has no reply");
-        return reply.isCompletedExceptionally() ? ((HotshardException) reply.exceptionNow()).getErrorCode() : reply.resultNow();
+        return reply.isCompletedExceptionally()
+                ? ((HotshardException) reply.exceptionNow()).getErrorCode()
+                : reply.resultNow();
     }
 
     private static byte[] encodeLegacyReply() {

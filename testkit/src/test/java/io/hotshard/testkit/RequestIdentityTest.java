@@ -15,6 +15,7 @@ import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.testkit.TallyApplication.Entry;
 import io.hotshard.testkit.TallyApplication.RawEntry;
 import io.hotshard.testkit.TallyApplication.Tally;
@@ -35,7 +36,8 @@ final class RequestIdentityTest {
 
     record Version(List<Table<?>> getTables, List<TransactionFunction<?, ?>> getFunctions) implements Application {}
 
-    private static final Schema COMPUTED_SCHEMA = TallyApplication.createCatalog(0).getSchema();
+    private static final Schema COMPUTED_SCHEMA =
+            TallyApplication.createCatalog(0).getSchema();
 
     @AutoClose
     private final TallyCluster cluster = new TallyCluster(TallyApplication.createCatalog(0));
@@ -49,7 +51,8 @@ final class RequestIdentityTest {
         cluster.deployCatalog(TallyApplication.createCatalog(1));
 
         assertEquals(expectedResult, cluster.addEntry(5, requestId).requireResult());
-        assertEquals(expectedResult, cluster.submitCancellation(5, requestId).get().requireResult());
+        assertEquals(
+                expectedResult, cluster.submitCancellation(5, requestId).get().requireResult());
         assertEquals(List.of(expectedResult.getValue()), cluster.exportTallies());
     }
 
@@ -58,12 +61,18 @@ final class RequestIdentityTest {
         cluster.addEntry(5, requestId).requireResult();
 
         RawEntry otherEntry = new RawEntry(TallyCluster.ENTRY_ID + 1, 5);
-        assertError(ErrorCode.REQUEST_ID_CONFLICT, cluster.cluster.getRequests().submitCall(ADD_RAW_ENTRY, otherEntry, requestId).get());
+        assertError(
+                ErrorCode.REQUEST_ID_CONFLICT,
+                cluster.cluster
+                        .getRequests()
+                        .submitCall(ADD_RAW_ENTRY, otherEntry, requestId)
+                        .get());
     }
 
     @Test
     void matchesSentAndConstructedArgumentsAfterTheConstructorIsGone() {
-        cluster.deployCatalog(createCatalog(1, TallyApplication.withHome(Entry::entryId).function()));
+        cluster.deployCatalog(
+                createCatalog(1, TallyApplication.withHome(Entry::entryId).function()));
         Result<Tally> expectedResult = cluster.addEntry(500, requestId).requireResult();
         assertEquals(expectedResult, cluster.addEntry(600, requestId).requireResult());
 
@@ -79,15 +88,23 @@ final class RequestIdentityTest {
         TransactionFunction<Seats, Empty> unsorted = defineSeatFunction(Seats.class);
         Requests requests = cluster.cluster.getRequests();
         cluster.deployCatalog(createCatalog(1, defineSeatFunction(SortedSeats.class)));
-        requests.submitCall(unsorted, new Seats(new int[] {2, 1}), requestId).get().requireResult();
+        requests.submitCall(unsorted, new Seats(new int[] {2, 1}), requestId)
+                .get()
+                .requireResult();
 
-        assertEquals(Result.ok(), requests.submitCall(unsorted, new Seats(new int[] {1, 2}), requestId).get().requireResult());
+        assertEquals(
+                Result.ok(),
+                requests.submitCall(unsorted, new Seats(new int[] {1, 2}), requestId)
+                        .get()
+                        .requireResult());
     }
 
     @Test
     void keepsCancellationOfRemovedFunctionAfterRollback() {
         cluster.deployCatalog(createCatalog(1).withHistory(List.of(COMPUTED_SCHEMA), LegacyResults.NONE));
-        assertError(ErrorCode.REQUEST_CANCELLED, cluster.submitCancellation(5, requestId).get());
+        assertError(
+                ErrorCode.REQUEST_CANCELLED,
+                cluster.submitCancellation(5, requestId).get());
 
         cluster.deployCatalog(TallyApplication.createCatalog(2));
 
@@ -100,7 +117,23 @@ final class RequestIdentityTest {
     void cancelsNoRequestOfFunctionThatOnlyAReleasedSchemaDeclares() {
         cluster.deployCatalog(createCatalog(1).withHistory(List.of(COMPUTED_SCHEMA.removeHomes()), LegacyResults.NONE));
 
-        assertError(ErrorCode.UNKNOWN_FUNCTION, cluster.submitCancellation(5, requestId).get());
+        assertError(
+                ErrorCode.UNKNOWN_FUNCTION,
+                cluster.submitCancellation(5, requestId).get());
+    }
+
+    @Test
+    void refusesChangeBetweenDeclaredAndComputedHome() {
+        Schema declared = createCatalog(1, ADD_RAW_ENTRY).getSchema();
+
+        assertEquals(
+                1,
+                SchemaComparison.findProblems(List.of(declared), declared, COMPUTED_SCHEMA, true)
+                        .size());
+        assertEquals(
+                1,
+                SchemaComparison.findProblems(List.of(COMPUTED_SCHEMA), COMPUTED_SCHEMA, declared, true)
+                        .size());
     }
 
     private static <A extends Record> TransactionFunction<A, Empty> defineSeatFunction(Class<A> argumentType) {
@@ -110,10 +143,13 @@ final class RequestIdentityTest {
     }
 
     private static Catalog createCatalog(long version, TransactionFunction<?, ?>... functions) {
-        return new Catalog(new Version(List.of(TallyApplication.TALLIES), List.of(functions)), version, FunctionMonitor.NONE);
+        return new Catalog(
+                new Version(List.of(TallyApplication.TALLIES), List.of(functions)), version, FunctionMonitor.NONE);
     }
 
     static void assertError(ErrorCode expectedCode, CallOutcome<?> outcome) {
-        assertEquals(expectedCode, outcome.error() == null ? outcome.result() : outcome.error().getErrorCode());
+        assertEquals(
+                expectedCode,
+                outcome.error() == null ? outcome.result() : outcome.error().getErrorCode());
     }
 }

@@ -21,7 +21,9 @@ final class TallyCluster implements AutoCloseable {
     }
 
     void deployCatalog(Catalog catalog) {
-        cluster.getShards().forEach(shard -> shard.getHosts().forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog))));
+        cluster.getShards()
+                .forEach(shard ->
+                        shard.getHosts().forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog))));
     }
 
     RequestId createRequestId() {

@@ -23,7 +23,8 @@ public record FunctionSignature(
         @Nullable TransactionFunction<?, ?> function,
         boolean readOnly,
         PartitionKind homeKind,
-        HomeRule home, boolean isHomeKnown,
+        HomeRule home,
+        boolean isHomeKnown,
         boolean mayChangeArguments,
         List<Version> versions) {
     public record Version(ValueSchema arguments, ValueSchema value, List<String> rejections) {}
@@ -35,13 +36,14 @@ public record FunctionSignature(
         List<FunctionSchema> callable = new ArrayList<>(declarations);
         callable.removeIf(FunctionSchema::internal);
         HomeRule home = findEffectiveHome(callable);
-return new FunctionSignature(
+        return new FunctionSignature(
                 first.name().hashCode(),
                 first.name(),
                 function,
                 first.readOnly(),
                 PartitionKind.define(first.homeKind()),
-                Objects.requireNonNullElse(home, HomeRule.COMPUTED), home != null,
+                Objects.requireNonNullElse(home, HomeRule.COMPUTED),
+                home != null,
                 function != null
                         && !first.readOnly()
                         && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),

@@ -54,10 +54,6 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
         }
     }
 
-    public static Schema describeCatalog(Catalog catalog) {
-        return catalog.getSchema();
-    }
-
     /** previousRevision is null unless the declarations are those of a {@link RevisedApplication}. */
     public static Schema describeDeclarations(
             List<Table<?>> tables, List<TransactionFunction<?, ?>> functions, @Nullable Catalog previousRevision) {

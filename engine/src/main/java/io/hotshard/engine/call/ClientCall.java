@@ -190,7 +190,8 @@ public final class ClientCall extends FunctionCall {
     public boolean isCancellation() {
         return (flags & CallFlags.CANCEL) != 0
                 && signature != null
-                && signature.isHomeKnown() && !signature.readOnly()
+                && signature.isHomeKnown()
+                && !signature.readOnly()
                 && !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.PERMISSION_DENIED);
     }
 

@@ -41,7 +41,8 @@ final class HomeRecordRestorerTest {
 
     private static ByteWriter startResult() {
         ByteWriter result = new ByteWriter();
-        StoredResult.writeFingerprints(result, (byte) 0, Fingerprinter.WIDE_FLAG + 1, Fingerprinter.WIDE_FLAG + 2, false);
+        StoredResult.writeFingerprints(
+                result, (byte) 0, Fingerprinter.WIDE_FLAG + 1, Fingerprinter.WIDE_FLAG + 2, false);
         return result;
     }
 

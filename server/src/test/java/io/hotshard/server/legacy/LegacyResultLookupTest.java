@@ -51,7 +51,8 @@ final class LegacyResultLookupTest {
     private ErrorCode absenceCode = ErrorCode.UNKNOWN_FUNCTION;
 
     @AutoClose
-    private final LegacyResultLookup lookup = new LegacyResultLookup(version -> loader.loadCatalog(version), this::answerLookup);
+    private final LegacyResultLookup lookup =
+            new LegacyResultLookup(version -> loader.loadCatalog(version), this::answerLookup);
 
     @ParameterizedTest(name = "fanId={0} homeHex={1}")
     @CsvSource({"1,00", "1,0100", "1,0101", "2,0101"})
@@ -113,7 +114,9 @@ final class LegacyResultLookupTest {
 
         assertEquals(List.of(OPEN_VERSION), narrowVersion(OPEN_VERSION, first, null));
         assertEquals(List.of(OPEN_VERSION), narrowVersion(OPEN_VERSION, first, first));
-        assertEquals(List.of(new LegacyVersion(List.of(), 700, true)), narrowVersion(OPEN_VERSION, first, new ShardProgress(1, 0, 500, 0)));
+        assertEquals(
+                List.of(new LegacyVersion(List.of(), 700, true)),
+                narrowVersion(OPEN_VERSION, first, new ShardProgress(1, 0, 500, 0)));
     }
 
     @Test
@@ -133,20 +136,27 @@ final class LegacyResultLookupTest {
             ShardProgress progress = query.getPartitionHash() < 0 ? first : second;
             return progress == null
                     ? createFailure(ErrorCode.TIMEOUT)
-                    : CompletableFuture.completedFuture(progress.encodeReply()).thenApply(reply -> Arrays.copyOfRange(reply, 1, reply.length));
+                    : CompletableFuture.completedFuture(progress.encodeReply())
+                            .thenApply(reply -> Arrays.copyOfRange(reply, 1, reply.length));
         });
     }
 
     private void storeResult(long fanId, String argumentsHex) {
         byte[] arguments = HexFormat.of().parseHex(argumentsHex);
         fingerprintsByPartitionHash.put(
-                Tables.FAN.hashPartition(fanId), new Fingerprinter().computeFingerprint(TRANSFER_ID, arguments, 0, arguments.length));
+                Tables.FAN.hashPartition(fanId),
+                new Fingerprinter().computeFingerprint(TRANSFER_ID, arguments, 0, arguments.length));
     }
 
     private String describeReply(String argumentsHex) {
         lookup.updateVersions(List.of(new LegacyVersion(List.of(), LAST_ID_MS, true)));
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        lookup.findResult(TICKETING, TRANSFER_ID, RequestId.derive(LAST_ID_MS, "transfer"), HexFormat.of().parseHex(argumentsHex), reply::complete);
+        lookup.findResult(
+                TICKETING,
+                TRANSFER_ID,
+                RequestId.derive(LAST_ID_MS, "transfer"),
+                HexFormat.of().parseHex(argumentsHex),
+                reply::complete);
         ByteReader reader = new ByteReader(reply.join());
         if (!reader.hasRemaining()) {
             return "absent";
@@ -165,7 +175,8 @@ final class LegacyResultLookupTest {
         call.writeAttempt(writer, 0, requestId);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
-        ByteReader fingerprints = new ByteReader(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
+        ByteReader fingerprints =
+                new ByteReader(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
         while (fingerprints.hasRemaining()) {
             if (fingerprints.readLong() == storedFingerprint) {
                 return CompletableFuture.completedFuture(new byte[1]);

@@ -149,6 +149,6 @@ final class SchemaComparisonTest {
     }
 
     private static Schema describeJar(CounterJar jar) throws IOException {
-        return Schema.describeCatalog(jar.loadCatalog(directory));
+        return jar.loadCatalog(directory).getSchema();
     }
 }
