@@ -16,6 +16,8 @@ export type ErrorCode =
   | "UNAVAILABLE"
   | "TIMEOUT"
   | "FUNCTION_FAILED"
+  | "COMMIT_MISSING"
+  | "COMMIT_LOST"
   | "NOT_FOUND"
   | "METHOD_NOT_ALLOWED"
   | "INTERNAL_ERROR"

@@ -76,6 +76,10 @@ export class PendingCall {
       if (attempt.outcome === "UNKNOWN") {
         this.#outcome = "UNKNOWN";
       }
+      if (attempt.needsPositionCheck) {
+        continue;
+      }
+      attempt.acceptLoss?.();
       if (attempt.code === "UNAUTHENTICATED") {
         // The address can lead to a node of another cluster.
         refusal = attempt;

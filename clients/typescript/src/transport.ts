@@ -4,6 +4,7 @@ import type { ClusterConfig } from "./cluster.js";
 import { getErrorMessage, type ErrorCode, type Outcome } from "./errors.js";
 import { isObject, parseJson } from "./json.js";
 import type { NodeSelector } from "./node-selector.js";
+import { SeenPositions } from "./positions.js";
 
 /** Shorter than the server's, so that the client is the one that closes an idle connection. */
 const IDLE_TIMEOUT_MS = 20_000;
@@ -30,10 +31,23 @@ export interface Failure {
   readonly httpStatus?: number;
   /** Whether the node refused the request for a reason of its own, so that another node can accept it. */
   readonly isNodeRefusal?: boolean;
+  /** Whether the shard's answer was discarded, because the request lacked the position that the shard must check. */
+  readonly needsPositionCheck?: boolean;
+  /** Continues without the commit of a COMMIT_LOST. Only a call that reports this failure may do that. */
+  readonly acceptLoss?: () => void;
 }
+
+const UNCHECKED_ANSWER: Failure = {
+  code: "UNAVAILABLE",
+  outcome: "UNKNOWN",
+  detail: "the shard has a new leader",
+  retryDelayMs: 0,
+  needsPositionCheck: true,
+};
 
 export type Attempt = { readonly value: Record<string, unknown> } | Failure;
 
+type PositionChecker = (attempt: Attempt, position: unknown) => Attempt;
 type AnswerListener = (callIndex: number, attempt: Attempt) => void;
 
 /** Sends attempts, singly or in batches. It uses node:http because fetch cannot tell whether a failed request was sent. */
@@ -43,6 +57,7 @@ export class Transport {
   readonly #nodes: NodeSelector;
   readonly #httpAgent: http.Agent;
   readonly #httpsAgent: https.Agent;
+  readonly #positions = new SeenPositions();
   readonly #activeRequests = new Set<http.ClientRequest>();
 
   constructor(cluster: ClusterConfig, attemptTimeoutMs: number, nodes: NodeSelector) {
@@ -79,9 +94,9 @@ export class Transport {
     isSingleDelivery: boolean,
     onAnswer: AnswerListener,
   ): Promise<Attempt> {
-    const readBatch = (response: http.IncomingMessage) =>
+    const readBatch = (response: http.IncomingMessage, checkPosition: PositionChecker) =>
       response.statusCode === 200
-        ? readLines(response, isSingleDelivery, onAnswer)
+        ? readLines(response, isSingleDelivery, checkPosition, onAnswer)
         : readResponse(response, isSingleDelivery);
     const headers = isSingleDelivery ? SINGLE_DELIVERY_HEADERS : {};
     return this.#sendRequest(nodeUrl, "/v1/functions", headers, `[${callTexts.join()}]`, readBatch);
@@ -92,19 +107,23 @@ export class Transport {
     path: string,
     headers: http.OutgoingHttpHeaders,
     body: string | undefined,
-    read: (response: http.IncomingMessage) => Promise<Attempt>,
+    read: (response: http.IncomingMessage, checkPosition: PositionChecker) => Promise<Attempt>,
     signal?: AbortSignal,
   ): Promise<Attempt> {
     const url = new URL(nodeUrl);
     url.pathname = url.pathname.replace(/\/+$/, "") + path;
     url.search = "";
     const usesTls = url.protocol === "https:";
+    const sentPositions = this.#positions.formatHeader();
+    const checkPosition: PositionChecker = (attempt, position) => this.#checkPosition(attempt, position, sentPositions);
     const outgoing = (usesTls ? https : http).request(url, {
       agent: usesTls ? this.#httpsAgent : this.#httpAgent,
       method: body === undefined ? "GET" : "POST",
       headers: {
         authorization: this.#authorization,
         "content-type": "application/json",
+        "hotshard-large-integers": "number",
+        "hotshard-position": sentPositions,
         ...headers,
       },
     });
@@ -154,12 +173,25 @@ export class Transport {
         if (Number.isSafeInteger(load)) {
           this.#nodes.recordLoad(nodeUrl, load, performance.now());
         }
-        read(response).then(finishAttempt, handleError);
+        read(response, checkPosition).then(
+          (attempt) => finishAttempt(checkPosition(attempt, response.headers["hotshard-position"])),
+          handleError,
+        );
       });
       this.#activeRequests.add(outgoing);
       this.#nodes.beginRequest(nodeUrl);
       outgoing.end(body);
     });
+  }
+
+  #checkPosition(attempt: Attempt, position: unknown, sentPositions: string): Attempt {
+    if (typeof position !== "string") {
+      return attempt;
+    }
+    if ("code" in attempt && attempt.code === "COMMIT_LOST") {
+      return { ...attempt, acceptLoss: () => void this.#positions.tryRecordEntry(position, sentPositions) };
+    }
+    return this.#positions.tryRecordEntry(position, sentPositions) ? attempt : UNCHECKED_ANSWER;
   }
 
   countActiveRequests(): number {
@@ -197,14 +229,15 @@ async function readResponse(response: http.IncomingMessage, isSingleDelivery: bo
 function readLines(
   response: http.IncomingMessage,
   isSingleDelivery: boolean,
+  checkPosition: PositionChecker,
   onAnswer: AnswerListener,
 ): Promise<Failure> {
   const readLine = (lineText: string) => {
-    const { index, result, error, retryAfterSeconds } = parseJson(lineText) as Record<string, unknown>;
-    onAnswer(
-      Number(index),
-      isObject(result) ? { value: result } : parseFailure(error, Number(retryAfterSeconds), response, isSingleDelivery),
-    );
+    const { index, position, result, error, retryAfterSeconds } = parseJson(lineText) as Record<string, unknown>;
+    const attempt = isObject(result)
+      ? { value: result }
+      : parseFailure(error, Number(retryAfterSeconds), response, isSingleDelivery);
+    onAnswer(Number(index), checkPosition(attempt, position));
   };
   return new Promise((resolve, reject) => {
     let partialLine = "";

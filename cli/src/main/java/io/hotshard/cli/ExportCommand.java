@@ -5,6 +5,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.Progress;
+import io.hotshard.protocol.json.LargeIntegers;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.backup.ParallelTaskRunner;
 import io.hotshard.server.deploy.ApplicationArchive;
@@ -101,7 +102,7 @@ final class ExportCommand extends BaseCommand {
 
     private static void writeRow(OutputStream output, Record row) {
         try {
-            output.write(RecordJson.formatRecord(row));
+            output.write(LargeIntegers.quoteIntegers(RecordJson.formatRecord(row)));
             output.write('\n');
         } catch (IOException e) {
             throw new UncheckedIOException(e);

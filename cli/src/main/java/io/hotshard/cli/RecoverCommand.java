@@ -2,7 +2,9 @@ package io.hotshard.cli;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
@@ -81,7 +83,7 @@ final class RecoverCommand extends ClusterCommand {
         RecoveryAdvice.describeCommand(survey.status().listAllShards(), survey.reportsByNodeId())
                 .ifPresent(advice -> getErrorOutput().println("Some " + advice + ", which accepts no data loss."));
         List<ShardSummary> shards =
-                shardId == null ? listShardsInNeed(survey) : List.of(getRecoverableShard(survey.status(), shardId));
+                shardId == null ? listShardsInNeed(survey) : List.of(getRecoverableShard(survey, shardId));
         if (shards.isEmpty()) {
             throw new ConfigurationException("no shard needs a recovery with --accept-data-loss");
         }
@@ -147,9 +149,19 @@ final class RecoverCommand extends ClusterCommand {
                 ELECTION_TIMEOUT);
     }
 
+    private static Stream<ShardStatus> streamReplicas(ClusterSurvey survey, int shardId) {
+        return survey.reportsByNodeId().values().stream().flatMap(report -> report.findShard(shardId).stream());
+    }
+
+    private static void requireUnusedIdEpoch(ClusterSurvey survey, int shardId) {
+        if (streamReplicas(survey, shardId).anyMatch(replica -> replica.engine().idEpoch() >= IdEpochs.MAX_EPOCH)) {
+            throw new ConfigurationException("nothing was changed, because shardId=" + shardId + " has reached idEpoch="
+                    + IdEpochs.MAX_EPOCH + ", so a recovery would overflow its transaction IDs");
+        }
+    }
+
     private static long findRecoveryEpoch(ClusterSurvey survey, int shardId) {
-        return survey.reportsByNodeId().values().stream()
-                .flatMap(report -> report.findShard(shardId).stream())
+        return streamReplicas(survey, shardId)
                 .mapToLong(replica -> Terms.getRecoveryEpoch(replica.replica().lastTerm()))
                 .max()
                 .orElse(0);
@@ -184,6 +196,7 @@ final class RecoverCommand extends ClusterCommand {
         shards.stream()
                 .filter(shard -> shard.leaderNodeId() == null)
                 .forEach(shard -> new ForcedElection(shard, survey).checkObstacles());
+        shards.forEach(shard -> requireUnusedIdEpoch(survey, shard.shardId()));
         shards.forEach(shard -> getErrorOutput().print(describeRisk(shard, survey)));
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
@@ -229,8 +242,7 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     private static Optional<RangeStatus> findRecoveredRanges(ClusterSurvey survey, int shardId) {
-        return survey.reportsByNodeId().values().stream()
-                .flatMap(report -> report.findShard(shardId).stream())
+        return streamReplicas(survey, shardId)
                 .filter(replica -> !replica.history().witnesses().suspended())
                 .flatMap(replica -> Stream.ofNullable(replica.ranges()))
                 .filter(ranges -> !ranges.recovering())
@@ -325,9 +337,13 @@ final class RecoverCommand extends ClusterCommand {
                         "shardId=" + shardId + " is not one of the shards that 'hotshard status' lists"));
     }
 
-    private static ShardSummary getRecoverableShard(ClusterStatus status, int shardId) {
+    private static ShardSummary getRecoverableShard(ClusterSurvey survey, int shardId) {
+        ClusterStatus status = survey.status();
         ShardSummary shard = getShard(status, shardId);
-        if (shard.leaderNodeId() != null && !status.hasHistoryConflict(shardId)) {
+        // A client's claim can be forged, so it counts only for a shard that the operator names.
+        boolean lacksClientPosition = streamReplicas(survey, shardId)
+                .anyMatch(replica -> replica.history().lacksClientPosition());
+        if (shard.leaderNodeId() != null && !status.hasHistoryConflict(shardId) && !lacksClientPosition) {
             throw new ConfigurationException(
                     "shardId=" + shardId + " has leader node " + shard.leaderNodeId() + " and needs no recovery");
         }

@@ -23,6 +23,7 @@ public record EngineStatistics(
         int unacknowledgedReturnCount,
         List<Integer> borrowerShardIds,
         EarlyGrantStatus earlyGrants,
+        int idEpoch,
         long batchCount,
         long batchBytes,
         long refusedCallCount,

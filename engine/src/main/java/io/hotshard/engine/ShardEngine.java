@@ -8,6 +8,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.admission.HeldProbes;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
@@ -326,6 +327,10 @@ public final class ShardEngine implements StateMachine {
                 leader == null ? 0 : leader.getLoans().countUnacknowledgedReturns(),
                 leader == null ? List.of() : leader.getLoans().listBorrowerShardIds(),
                 leader == null ? EarlyGrantStatus.NONE : leader.getLoans().getEarlyGrantStatus(),
+                context.store().isLoadingRows()
+                        ? 0
+                        : IdEpochs.getEpoch(
+                                ShardMetadata.readLastId(context.store().getRows())),
                 pipelineStatistics.getBatchCount(),
                 pipelineStatistics.getBatchBytes(),
                 queue.getRefusedCallCount(),

@@ -25,6 +25,7 @@ import io.hotshard.storage.results.EncodingBuffers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -96,6 +97,7 @@ public final class Server implements AutoCloseable {
                     initialApplication, data.getPath().resolve("application"), cluster, config, isFirstStart);
             server = new Server(config, cluster, applications, data, tls);
             server.serveHttp(
+                    config.cluster().id(),
                     tls == null ? null : directory.readCertificateExpiry(),
                     config.getIntSetting(Setting.FAULT_INJECTION) == 1);
             server.quarantines.startReporting(server.node::getClusterState, applications::getEngineCatalog);
@@ -163,8 +165,9 @@ public final class Server implements AutoCloseable {
                 || replica.lastIndex() - replica.appliedIndex() > MAX_LIVE_UNAPPLIED_ENTRY_COUNT;
     }
 
-    private void serveHttp(@Nullable Instant certificateExpiry, boolean allowsFaultInjection) {
+    private void serveHttp(UUID clusterId, @Nullable Instant certificateExpiry, boolean allowsFaultInjection) {
         new FunctionRoutes(
+                        clusterId,
                         applications::getFrontEndSchemas,
                         forwardingClients::getCurrentLoopClient,
                         node::getLeaderCallsPerSecond,

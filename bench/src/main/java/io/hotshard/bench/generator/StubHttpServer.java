@@ -20,6 +20,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** The HTTP port of a {@link StubNode}. */
@@ -32,7 +33,12 @@ final class StubHttpServer implements AutoCloseable {
         ThreadLocal<HotshardClient> clients =
                 ThreadLocal.withInitial(() -> HotshardClient.create(stub, ClientOptions.DEFAULT, loops));
         HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), stub.token(), stub.token());
-        new FunctionRoutes(() -> new FrontEndSchemas(catalog), clients::get, () -> 0, new HttpCallMonitor())
+        new FunctionRoutes(
+                        UUID.randomUUID(),
+                        () -> new FrontEndSchemas(catalog),
+                        clients::get,
+                        () -> 0,
+                        new HttpCallMonitor())
                 .addTo(router);
         HttpAdmission admission = new HttpAdmission(
                 new ConnectionLimit(Integer.MAX_VALUE), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));

@@ -33,7 +33,13 @@ final class HistoryAssessment {
         if (leader == null) {
             return shard;
         }
-        return addPeerProblem(addWitnessProblem(shard, leader.history().witnesses()), leader);
+        ShardSummary summary = leader.history().lacksClientPosition()
+                ? shard.withProblem(
+                        Health.WARNING,
+                        "missing a commit that a client claims to have seen, so that client's calls fail; restore later copies, or see 'hotshard recover --shard "
+                                + shard.shardId() + "'")
+                : shard;
+        return addPeerProblem(addWitnessProblem(summary, leader.history().witnesses()), leader);
     }
 
     private static ShardSummary addWitnessProblem(ShardSummary shard, WitnessStatus witnesses) {

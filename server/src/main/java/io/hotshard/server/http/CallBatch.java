@@ -93,10 +93,12 @@ public final class CallBatch {
     /** response is what a request with only this call would have got. */
     static byte[] formatLine(int index, ApiResponse response) {
         String retryAfter = response.headers().get("retry-after");
+        String position = response.headers().get(FunctionRoutes.POSITION_HEADER);
         ByteWriter line = new ByteWriter();
         writeText(
                 line,
                 "{\"index\":" + index + (retryAfter == null ? "" : ",\"retryAfterSeconds\":" + retryAfter)
+                        + (position == null ? "" : ",\"position\":\"" + position + "\"")
                         + (response.isOk() ? ",\"result\":" : ",\"error\":"));
         line.writeBytes(response.body());
         writeText(line, "}\n");

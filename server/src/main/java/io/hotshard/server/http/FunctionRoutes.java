@@ -5,12 +5,15 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
+import io.hotshard.client.core.SeenPositions;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,36 +26,43 @@ public final class FunctionRoutes {
     /** The calls per second that the node's leaders execute. Clients avoid a node that has far more than the others. */
     public static final String LOAD_HEADER = "hotshard-load";
 
+    public static final String POSITION_HEADER = "hotshard-position";
+
     /** The part of {@link HotshardClient} that the routes use. */
     public interface FunctionCaller {
         CompletableFuture<byte[]> forwardCall(EncodedCall call, @Nullable RequestId requestId);
     }
 
     private final Supplier<FrontEndSchemas> schemaSupplier;
-    private final FunctionCaller caller;
+    private final Function<SeenPositions, FunctionCaller> callerFactory;
+    private final PositionHeader positionHeader;
     private final LongSupplier loadSupplier;
     private final HttpCallMonitor monitor;
 
     /** The suppliers are called for each request, on the connection's event loop. */
     public FunctionRoutes(
+            UUID clusterId,
             Supplier<FrontEndSchemas> schemaSupplier,
             Supplier<HotshardClient> clientSupplier,
             LongSupplier loadSupplier,
             HttpCallMonitor monitor) {
         this(
                 schemaSupplier,
-                (call, requestId) -> clientSupplier.get().forwardCall(call, requestId),
+                positions -> (call, requestId) -> clientSupplier.get().forwardCall(call, requestId, positions),
+                clusterId,
                 loadSupplier,
                 monitor);
     }
 
     FunctionRoutes(
             Supplier<FrontEndSchemas> schemaSupplier,
-            FunctionCaller caller,
+            Function<SeenPositions, FunctionCaller> callerFactory,
+            UUID clusterId,
             LongSupplier loadSupplier,
             HttpCallMonitor monitor) {
         this.schemaSupplier = schemaSupplier;
-        this.caller = caller;
+        this.callerFactory = callerFactory;
+        this.positionHeader = new PositionHeader(clusterId);
         this.loadSupplier = loadSupplier;
         this.monitor = monitor;
     }
@@ -74,14 +84,18 @@ public final class FunctionRoutes {
         String functionName = isCancellation ? path.substring(0, path.lastIndexOf('/')) : path;
         JsonCall call =
                 new JsonCall(functionName, request.headers().getAll(REQUEST_ID_HEADER), request.body(), isCancellation);
-        return serveCall(call, request).thenApply(this::addLoadHeader);
+        return new CallerHeaders(request.headers(), positionHeader)
+                .serveCall(positions -> serveCall(call, request, positions))
+                .thenApply(this::addLoadHeader);
     }
 
     private CompletionStage<ApiResponse> serveBatch(ApiRequest request) {
+        CallerHeaders caller = new CallerHeaders(request.headers(), positionHeader);
         List<CompletableFuture<byte[]>> lines = new ArrayList<>();
         for (JsonCall call : CallBatch.parseCalls(request.body())) {
             int index = lines.size();
-            lines.add(serveCall(call, request).thenApply(response -> CallBatch.formatLine(index, response)));
+            lines.add(caller.serveCall(positions -> serveCall(call, request, positions))
+                    .thenApply(response -> CallBatch.formatLine(index, response)));
         }
         return CompletableFuture.completedFuture(addLoadHeader(ApiResponse.createJsonLines(lines)));
     }
@@ -90,13 +104,13 @@ public final class FunctionRoutes {
         return response.withHeader(LOAD_HEADER, Long.toString(loadSupplier.getAsLong()));
     }
 
-    private CompletableFuture<ApiResponse> serveCall(JsonCall call, ApiRequest request) {
+    private CompletableFuture<ApiResponse> serveCall(JsonCall call, ApiRequest request, SeenPositions positions) {
         FrontEndSchemas schemas = schemaSupplier.get();
         boolean isSingleDelivery = SingleDelivery.isDeclared(request.headers());
         long startNs = System.nanoTime();
 
         return CompletableFuture.completedFuture(call)
-                .thenCompose(_ -> JsonCallForwarder.fetchResult(call, schemas, caller))
+                .thenCompose(_ -> JsonCallForwarder.fetchResult(call, schemas, callerFactory.apply(positions)))
                 .thenApply(result -> schemas.formatResult(call.getFunctionName(), result))
                 .handle((json, wrappedFailure) -> {
                     Throwable failure = wrappedFailure == null ? null : wrappedFailure.getCause();

@@ -165,12 +165,12 @@ final class OpenApiDocument {
         return switch (type.kind()) {
             case BOOLEAN -> createSchema("boolean");
             case INT -> describeInteger(Integer.SIZE);
-            case LONG -> describeInteger(Long.SIZE);
+            case LONG -> describeLong();
             case DOUBLE -> createSchema("number").put("format", "double");
             case STRING -> createSchema("string");
             case BYTE_ARRAY -> createSchema("string").put("contentEncoding", "base64");
             case INT_ARRAY -> describeArray(describeInteger(Integer.SIZE));
-            case LONG_ARRAY -> describeArray(describeInteger(Long.SIZE));
+            case LONG_ARRAY -> describeArray(describeLong());
             case ENUM -> describeEnum(List.of(type.javaType().getEnumConstants()));
             case LIST -> describeArray(describeElement(type.requireElementType()));
             case RECORD -> describeRecord(type.javaType(), "Value");
@@ -185,6 +185,14 @@ final class OpenApiDocument {
         ObjectNode schema = NODES.objectNode();
         schema.putArray("oneOf").add(describeType(type)).add(createSchema("null"));
         return schema;
+    }
+
+    private static ObjectNode describeLong() {
+        return describeInteger(Long.SIZE)
+                .put(
+                        "description",
+                        "Beyond 2^53 - 1, a result has a decimal string, unless " + CallerHeaders.LARGE_INTEGERS_HEADER
+                                + " is number.");
     }
 
     private static ObjectNode describeInteger(int bitCount) {

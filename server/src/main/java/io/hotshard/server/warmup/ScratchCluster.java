@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +152,7 @@ final class ScratchCluster implements AutoCloseable {
         HttpRouter router =
                 new HttpRouter(config.getIdentity(), credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(
+                        new UUID(0, 0),
                         () -> new FrontEndSchemas(catalog),
                         forwardingClients::getCurrentLoopClient,
                         node::getLeaderCallsPerSecond,

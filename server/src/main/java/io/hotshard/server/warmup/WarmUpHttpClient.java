@@ -51,6 +51,7 @@ final class WarmUpHttpClient {
     private final CallBatch batch = new CallBatch();
     private int connectionCount;
     private int dialCount;
+    private String lastPosition = "";
     private volatile long okResponseCount;
 
     /** The connections close with loop. */
@@ -114,6 +115,7 @@ final class WarmUpHttpClient {
                 .set(HttpHeaderNames.HOST, "warm-up")
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + cluster.adminToken())
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(FunctionRoutes.POSITION_HEADER, lastPosition)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return request;
     }
@@ -135,6 +137,7 @@ final class WarmUpHttpClient {
         protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
             if (part instanceof HttpResponse response && response.status().equals(HttpResponseStatus.OK)) {
                 okResponseCount++;
+                lastPosition = response.headers().get(FunctionRoutes.POSITION_HEADER, "");
             }
             if (part instanceof LastHttpContent) {
                 idleChannels.add(context.channel());

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,12 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @BeforeEach
     void addRoutes() {
         Catalog catalog = new Catalog(this);
-        new FunctionRoutes(() -> new FrontEndSchemas(catalog), this, () -> 137_000, new HttpCallMonitor())
+        new FunctionRoutes(
+                        () -> new FrontEndSchemas(catalog),
+                        _ -> this,
+                        new UUID(0, 1),
+                        () -> 137_000,
+                        new HttpCallMonitor())
                 .addTo(peer.router);
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -67,7 +68,8 @@ final class LargeResultTest implements Application {
         };
         FrontEndSchemas catalogs = new FrontEndSchemas(new Catalog(this));
         HttpRouter router = new HttpPeer().router;
-        new FunctionRoutes(() -> catalogs, caller, loadSupplier, new HttpCallMonitor()).addTo(router);
+        new FunctionRoutes(() -> catalogs, _ -> caller, new UUID(0, 1), loadSupplier, new HttpCallMonitor())
+                .addTo(router);
         for (int index = 0; index < CONNECTION_COUNT; index++) {
             new HttpPeer(router)
                     .sendText(HttpPeer.formatRequest(
