@@ -21,6 +21,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The control plane](design/control-plane.md)
 - [The simulator's CPU model](design/cpu-model.md)
 - [Deploying an application](design/deploy.md)
+- [Waiting for witnesses, and nodes that never return](design/destroyed-nodes.md)
 - [Early grants](design/early-grants.md)
 - [The executor and its batches](design/engine.md)
 - [Checking the guarantees on real machines](design/fault-check.md)
@@ -30,6 +31,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A hold ends in one transaction](design/hold-expiry.md)
 - [Batches over HTTP](design/http-batches.md)
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
+- [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [Loans](design/loans.md)
 - [The log's files](design/log.md)
 - [What operators see during a sale](design/monitoring.md)
