@@ -36,6 +36,7 @@ So relays, moves, spilled results, expiry, backups, home records and the legacy 
 - `Loans.releaseRows` requires a woken call, since a group wakes its calls by copying an array. So the withdrawn call counts as
   abandoned, and releases its rows when it wakes. Until then the hold timeout yields them, as for any parked call.
 - A stored cancellation matches every fingerprint. Otherwise the comparison would need a constructor that may be quarantined or removed.
+  At first it thereby also hid the result that a released version had stored in another home for other arguments. Those arguments now get their own legacy lookup.
 - A cancellation has its function's priority, and is refused on a full disk. A higher priority would turn each timeout of an overload into a privileged write.
 - A failed cancellation is always `UNKNOWN`. `NOT_APPLIED` would be true of the cancellation, and be read as true of the request.
 - HTTP answers a successful cancellation with 200, so that generic clients do not treat it as a failure. Later retries get 409.

@@ -86,6 +86,19 @@ final class LegacyLookupScenarioTest implements LegacyResults {
         assertEquals(List.of(), cluster.exportTallies());
     }
 
+    /** The legacy home of the executed request depends on its amount, so the first cancellation does not find it. */
+    @Test
+    void hidesNoLegacyResultBehindCancellationWithOtherArguments() {
+        upgradeTo(DECLARED);
+        assertError(ErrorCode.REQUEST_CANCELLED, finishLookup(cluster.submitCancellation(6, requestId), new byte[0]));
+
+        assertEquals(
+                LEGACY_RESULT,
+                finishLookup(cluster.submitCancellation(5, requestId), encodeLegacyReply())
+                        .requireResult());
+        assertError(ErrorCode.REQUEST_CANCELLED, finishLookup(cluster.submitEntry(7, requestId), new byte[0]));
+    }
+
     @Test
     void looksUpNoIdAboveTheBound() {
         upgradeTo(DECLARED);

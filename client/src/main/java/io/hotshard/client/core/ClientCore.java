@@ -331,6 +331,9 @@ public final class ClientCore {
         } else if (error.code().isRetryable() && route.getRetryBudget(call).tryAcquireRetry(nowNs)) {
             call.leaderRefusal = error;
             scheduleRetry(call, error, call.refusalCount, nowNs);
+        } else if (error.code() == ErrorCode.REQUEST_CANCELLED) {
+            // The application asked for this error, so it is not logged.
+            releaseCall(call).reportError(error);
         } else {
             releaseFailedCall(call).reportError(error);
         }

@@ -25,6 +25,7 @@ import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -301,10 +302,12 @@ public final class Requests {
         storedHeader.readHeader(result, 0, length);
         if (call.isLegacyLookup() && !storedHeader.mayBeLegacy()) {
             failCall(call, ((InvalidCall) call.requireArguments()).createError());
-        } else if (matchesStoredHeader(call) || CallError.isCancellationReply(result, storedHeader.getReplyOffset())) {
-            // A cancellation applies to the ID, whatever encoding of the arguments an attempt has.
+        } else if (matchesStoredHeader(call)) {
             CallError.markReplyFinal(result, storedHeader.getReplyOffset());
             sendReply(call, result, storedHeader.getReplyOffset(), length - storedHeader.getReplyOffset());
+        } else if (CallError.isCancellationReply(result, storedHeader.getReplyOffset())) {
+            replyWithCancellationOfOtherArguments(
+                    call, Arrays.copyOfRange(result, storedHeader.getReplyOffset(), length));
         } else if (call.arguments instanceof InvalidCall invalid && invalid.isTransient()) {
             // Only a later attempt can compare the constructed arguments.
             failCall(call, invalid.createError());
@@ -316,6 +319,16 @@ public final class Requests {
             } else {
                 failCall(call, conflict);
             }
+        }
+    }
+
+    /** A cancellation applies to the ID with any arguments, unless a legacy version has executed these in another home. */
+    private void replyWithCancellationOfOtherArguments(ClientCall call, byte[] reply) {
+        CallError.markReplyFinal(reply, 0);
+        if (LegacyLookups.mayHaveOtherHome(call)) {
+            startLegacyLookup(call, reply);
+        } else {
+            sendReply(call, reply, 0, reply.length);
         }
     }
 

@@ -78,6 +78,7 @@ class ReleasedDataTest {
                 waitUntilEqual(read.response(), () -> sendCall(read));
             }
             assertPlacement(released);
+            assertCancellationsReturnResults(released.retries());
             assertTransfersPayOnce(released.retries());
             assertResponses(released.retries());
             assertJavaResults(released.javaRetries(), directory);
@@ -183,6 +184,21 @@ class ReleasedDataTest {
                 assertEquals(expectedWallet, sendCall(read), call::toString);
             }
         }
+    }
+
+    private void assertCancellationsReturnResults(List<Call> calls) throws Exception {
+        assertResponses(calls.stream()
+                .map(call -> new Call(
+                        call.function() + "/cancel",
+                        call.requestId(),
+                        call.arguments(),
+                        call.response().has("error")
+                                ? call.response()
+                                : ReleasedCluster.MAPPER
+                                        .createObjectNode()
+                                        .put("cancelled", false)
+                                        .set("result", call.response())))
+                .toList());
     }
 
     private void assertPlacement(ReleasedCluster released) throws IOException {
