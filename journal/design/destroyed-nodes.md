@@ -81,6 +81,7 @@ without a copy. No tool decodes the file.
 and all had restarted. That is within the fault model, and documented to need `recover`. The simulated operator had its own version
 of the command, which forced no rejoining replica, and so only one of three. With the real command's selection in its place, and no
 other change, the seed passes on b781a51f. So neither the system nor the fault injector was wrong.
+`CheckpointSpaceTest.recoversWithOneDiscardedCheckpointAndOneEmptiedDisk` scripts the case.
 
 Both now take their steps from `cluster/recovery`. The random simulation declares lost disks destroyed instead of forcing replicas. Forced
 elections remain in `DataLossSimulationTest`, `RangeRecoverySimulationTest` and `RandomizedFaultTest`, whose new variant declares damaged nodes at random times, and lets them return.
@@ -88,6 +89,9 @@ elections remain in `DataLossSimulationTest`, `RangeRecoverySimulationTest` and 
 ## Cost
 A commit has one more comparison for each follower, and a vote one more byte; neither was measured. After a full power loss, a dead
 node stops every shard that it witnesses until an operator acts: all shards in a cluster of up to 8 nodes. So does a node that was added and never started.
+
+In one run with seven real processes on three cores, all were killed and five started. The command that `status` printed took 1.7 s, JVM start included. It resumed
+the directory and six shards, and refused the seventh, which had two replicas on the missing nodes.
 
 ## Changed tests
 | Test | Change |

@@ -66,6 +66,9 @@ final class RecoverCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (destroyedNodeIds != null && destroyedNodeIds.isEmpty()) {
+            throw new ConfigurationException("--destroyed-nodes needs at least one node ID");
+        }
         if (destroyedNodeIds != null && dataLossAccepted) {
             throw new ConfigurationException(
                     "run the command with --destroyed-nodes first, and then with --accept-data-loss"
@@ -109,6 +112,8 @@ final class RecoverCommand extends ClusterCommand {
                     .flatMap(ranges -> ranges.lostArrivals().stream())
                     .forEach(range -> getOutput().println(describeLostArrival(range)));
         }
+        RecoveryAdvice.describeCommand(result.status().listAllShards(), result.reportsByNodeId())
+                .ifPresent(advice -> getOutput().println("Other " + advice));
         return SUCCESS;
     }
 

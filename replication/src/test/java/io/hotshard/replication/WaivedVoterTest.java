@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.VoteResponse;
+import io.hotshard.replication.TestCluster.Packet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,20 @@ final class WaivedVoterTest {
 
         cluster.waitUntil(1_000, () -> cluster.findLeader() == null);
         cluster.assertNoLeaderForMs(3_000);
+    }
+
+    @Test
+    void endsWaiverOfFollower() {
+        restartAllButNodeZero();
+        waiveVoters(List.of(0), 1, 2);
+        cluster.waitUntilConverged();
+        List<Packet> votes = cluster.capturePackets(false, packet -> packet.decodeMessage() instanceof VoteResponse);
+
+        restartNode(cluster.findLeader().nodeId);
+        cluster.runForMs(1_000);
+
+        assertEquals(2, votes.stream().map(Packet::senderNodeId).distinct().count());
+        votes.forEach(vote -> assertEquals(List.of(), ((VoteResponse) vote.decodeMessage()).waivedNodeIds()));
     }
 
     @Test

@@ -16,6 +16,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.backup.BackupMessage.OpenSession;
+import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
@@ -260,6 +261,34 @@ final class CheckpointSpaceTest {
         scenario.cluster.runFor(10_000);
 
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertEquals(2, sendCall(READ, 0, 1, 0).awaitCount());
+        scenario.checkConvergence();
+    }
+
+    /** Two of the three replicas are rejoining, but the one without a checkpoint still votes. */
+    @ParameterizedTest(name = "acceptsDataLoss={0}")
+    @ValueSource(booleans = {false, true})
+    void recoversWithOneDiscardedCheckpointAndOneEmptiedDisk(boolean acceptsDataLoss) {
+        ReplicaHost follower = compactLogWithoutFollower();
+        reconnectFollower();
+        scenario.waitUntil(() -> !hasCheckpoint(follower));
+        scenario.cluster.runFor(100);
+        SimulatedShard shard = scenario.cluster.getShard(follower.getShardId());
+        ReplicaHost emptiedHost = shard.findLeader();
+        shard.getHosts().forEach(ReplicaHost::closeReplica);
+        emptiedHost.restoreFiles(DiskImage.ReplicaImage.EMPTY);
+        follower.getFiles().setCapacityBytes(2_000 * KIB);
+        shard.getHosts().forEach(ReplicaHost::openReplica);
+        scenario.cluster.runFor(3_000);
+        assertEquals(Role.REJOINING, follower.findStatus().replica().role());
+
+        if (acceptsDataLoss) {
+            shard.forceRecovery();
+        } else {
+            shard.declareDestroyedNodes(List.of(emptiedHost.getNode().getNodeId()));
+        }
+        scenario.cluster.runFor(10_000);
+
         assertEquals(2, sendCall(READ, 0, 1, 0).awaitCount());
         scenario.checkConvergence();
     }

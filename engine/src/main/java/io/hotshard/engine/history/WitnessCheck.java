@@ -35,6 +35,7 @@ public final class WitnessCheck {
     /** How long the shard waits for answers that it does not need, since any of them can show a loss. */
     private static final long OPTIONAL_REPLY_TIMEOUT_NS = 2_000_000_000L;
 
+    private static final long WARNING_INTERVAL_NS = 60_000_000_000L;
     private static final long UNKNOWN_ID = Long.MAX_VALUE;
 
     private final int shardId;
@@ -58,6 +59,7 @@ public final class WitnessCheck {
     /** When this leader became able to send reports. */
     private long startNs;
 
+    private long nextWarningNs = Long.MIN_VALUE;
     private long minDirectoryVersion;
     private List<Integer> awaitedShardIds = List.of();
 
@@ -154,6 +156,13 @@ public final class WitnessCheck {
             awaitedShardIds = unconfirmedShardIds.get();
             if (canEndWait(directoryVersion, nowNs)) {
                 transitionTo(CHECKED);
+            } else if (nowNs - startNs >= OPTIONAL_REPLY_TIMEOUT_NS && nowNs >= nextWarningNs) {
+                nextWarningNs = nowNs + WARNING_INTERVAL_NS;
+                LOGGER.warn(
+                        "shardId={} serves nothing until it has checked for lost commits; awaitedNodeIds={} awaitedShardIds={}",
+                        shardId,
+                        listAwaitedNodeIds(),
+                        awaitedShardIds);
             }
         }
         if (state == CHECKED) {
