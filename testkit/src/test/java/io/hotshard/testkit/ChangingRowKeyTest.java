@@ -31,7 +31,19 @@ final class ChangingRowKeyTest {
         HOME_COUNTER,
         TIME_AND_HOME_COUNTER,
         /** A lendable row, which calls of another home partition increment. */
-        SHARED_COUNTER
+        SHARED_COUNTER,
+        // In these three, the counter selects the partition, so no interval contains the next key.
+        HOME_COUNTER_AS_PARTITION,
+        SHARED_COUNTER_AS_PARTITION,
+        TIME_AND_HOME_COUNTER_AS_PARTITION;
+
+        boolean hasSharedCounter() {
+            return this == SHARED_COUNTER || this == SHARED_COUNTER_AS_PARTITION;
+        }
+
+        boolean selectsPartition() {
+            return compareTo(HOME_COUNTER_AS_PARTITION) >= 0;
+        }
     }
 
     record Counter(@PartitionId long id, long count) {}
@@ -59,7 +71,7 @@ final class ChangingRowKeyTest {
             .homeIn(PARTITION, Order::shopId)
             .writes((context, order) -> {
                 long number;
-                if (order.keySource() == KeySource.SHARED_COUNTER) {
+                if (order.keySource().hasSharedCounter()) {
                     SharedCounter counter = context.get(SHARED_COUNTERS, order.counterId());
                     number = counter == null ? 1 : counter.count() + 1;
                     context.put(SHARED_COUNTERS, new SharedCounter(order.counterId(), number));
@@ -69,7 +81,9 @@ final class ChangingRowKeyTest {
                     context.put(COUNTERS, new Counter(order.shopId(), number));
                 }
                 long timeMs = context.getTimeMs();
-                Entry entry = new Entry(order.userId(), computeKey(order.keySource(), number, timeMs), number, timeMs);
+                long userId =
+                        Scenario.getNeighborId(order.userId(), order.keySource().selectsPartition() ? number : 0);
+                Entry entry = new Entry(userId, computeKey(order.keySource(), number, timeMs), number, timeMs);
                 context.put(ENTRIES, entry);
                 return Result.ok(entry);
             });
@@ -159,7 +173,6 @@ final class ChangingRowKeyTest {
         assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS / 2));
     }
 
-    /** The calls hold the lock in turn, so all end within their timeout only if each holds it for about one loan. */
     @Test
     void commitsManyConcurrentCallsIfKeyDependsOnTimeAndRow() {
         KeySource keySource = KeySource.TIME_AND_HOME_COUNTER;
@@ -179,7 +192,7 @@ final class ChangingRowKeyTest {
         assertEquals(callCount, countRemoteEntriesBefore(10_000));
     }
 
-    /** Each step of the clocks makes the call miss its planned time, which doubles its lead. */
+    /** Each step of the clocks moves the call's key far ahead. */
     @Test
     void commitsBesideLocalCallsAfterSeveralMisses() {
         KeySource keySource = KeySource.TIME_AND_HOME_COUNTER;
@@ -196,10 +209,20 @@ final class ChangingRowKeyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "scheduled calls do not wait for the lock", withExceptions = AssertionFailedError.class)
     void commitsBesideScheduledCalls() {
-        runSetup(() -> requests.executeRequest(APPEND_EACH_MS, createLocalOrder(KeySource.HOME_COUNTER)));
-        var _ = submitCall(APPEND, createRemoteOrder(0, KeySource.HOME_COUNTER));
+        assertCommitsBesideScheduledCalls(KeySource.HOME_COUNTER);
+    }
+
+    @Test
+    @ExpectedToFail(value = "scheduled calls do not wait for the lock", withExceptions = AssertionFailedError.class)
+    void commitsBesideScheduledCallsThatChangeItsPartition() {
+        assertCommitsBesideScheduledCalls(KeySource.HOME_COUNTER_AS_PARTITION);
+    }
+
+    private void assertCommitsBesideScheduledCalls(KeySource keySource) {
+        runSetup(() -> requests.executeRequest(APPEND_EACH_MS, createLocalOrder(keySource)));
+
+        var _ = submitCall(APPEND, createRemoteOrder(0, keySource));
         cluster.runFor(LOAD_DURATION_MS);
 
         assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS / 2));
@@ -209,18 +232,18 @@ final class ChangingRowKeyTest {
     @Test
     void servesLocalCallsIfOwnerFails() {
         for (int index = 0; index < REMOTE_CALL_COUNT; index++) {
-            var _ = submitCall(APPEND, createRemoteOrder(index, KeySource.HOME_COUNTER));
+            var _ = submitCall(APPEND, createRemoteOrder(index, KeySource.HOME_COUNTER_AS_PARTITION));
         }
         int submittedCount = 0;
         for (; submittedCount < 100; submittedCount++) {
-            var _ = submitCall(APPEND, createLocalOrder(KeySource.HOME_COUNTER));
+            var _ = submitCall(APPEND, createLocalOrder(KeySource.HOME_COUNTER_AS_PARTITION));
             cluster.runFor(1);
         }
         cluster.getShards().get(Scenario.OWNER).getHosts().forEach(ReplicaHost::closeReplica);
         cluster.runFor(20);
 
         long startMs = cluster.getEvents().getWallTimeMs();
-        Entry entry = requests.executeRequest(APPEND, createLocalOrder(KeySource.HOME_COUNTER))
+        Entry entry = requests.executeRequest(APPEND, createLocalOrder(KeySource.HOME_COUNTER_AS_PARTITION))
                 .requireResult()
                 .getValue();
 
@@ -241,7 +264,9 @@ final class ChangingRowKeyTest {
     /** A call that commits only once the load has ended has a higher number. */
     private long countRemoteEntriesBefore(long number) {
         return requests.exportTable(ENTRIES).stream()
-                .filter(entry -> entry.userId() != homeIds[1] && entry.number() < number)
+                .filter(entry ->
+                        cluster.getDirectory().findShardId(PARTITION.hashPartition(entry.userId())) == Scenario.OWNER
+                                && entry.number() < number)
                 .count();
     }
 
@@ -250,7 +275,7 @@ final class ChangingRowKeyTest {
     }
 
     private Order createLocalOrder(KeySource keySource) {
-        return new Order(homeIds[keySource == KeySource.SHARED_COUNTER ? 3 : 0], homeIds[1], homeIds[2], keySource);
+        return new Order(homeIds[keySource.hasSharedCounter() ? 3 : 0], homeIds[1], homeIds[2], keySource);
     }
 
     private <V extends Record> Supplier<CallOutcome<V>> submitCall(
@@ -267,8 +292,9 @@ final class ChangingRowKeyTest {
 
     private static long computeKey(KeySource keySource, long number, long timeMs) {
         return switch (keySource) {
-            case TIME -> timeMs;
+            case TIME, TIME_AND_HOME_COUNTER_AS_PARTITION -> timeMs;
             case HOME_COUNTER, SHARED_COUNTER -> number;
+            case HOME_COUNTER_AS_PARTITION, SHARED_COUNTER_AS_PARTITION -> 0;
             case TIME_AND_HOME_COUNTER -> timeMs * 100_000 + number;
         };
     }

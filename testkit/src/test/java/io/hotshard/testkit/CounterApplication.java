@@ -58,6 +58,17 @@ final class CounterApplication implements Application {
     static final TransactionFunction<Command, Counts> INCREMENT =
             defineFunction("increment").writes(CounterApplication::incrementCounters);
 
+    /** Adds the transaction ID to each counter's key, and returns that ID. */
+    static final TransactionFunction<Command, Counts> INCREMENT_AT_ID = defineFunction("incrementAtId")
+            .writes((context, command) -> {
+                long transactionId = context.getTransactionId();
+                List<CounterId> counterIds = command.counterIds().stream()
+                        .map(id -> new CounterId(id.partitionId(), id.key() + transactionId))
+                        .toList();
+                incrementCounters(context, new Command(command.homeId(), counterIds, command.padding()));
+                return returnCounts(Stream.of(transactionId));
+            });
+
     /** Touches the other counters only once it has seen that the first exists. */
     static final TransactionFunction<Command, Counts> REQUIRE_COUNTER = defineFunction("requireCounter")
             .writes((context, command) ->
@@ -136,6 +147,7 @@ final class CounterApplication implements Application {
                 GET_TIME,
                 INCREMENT,
                 INCREMENT_WITH_TIME,
+                INCREMENT_AT_ID,
                 REQUIRE_COUNTER,
                 INCREMENT_AND_THROW,
                 BUY,

@@ -31,7 +31,8 @@ final class FailedOwnerRowKeyTest {
             .homeIn(PARTITION, Order::shopId)
             .writes((context, order) -> {
                 Counter counter = context.get(COUNTERS, order.shopId());
-                Entry entry = new Entry(order.userId(), counter == null ? 1 : counter.count() + 1);
+                long number = counter == null ? 1 : counter.count() + 1;
+                Entry entry = new Entry(Scenario.getNeighborId(order.userId(), number), number);
                 context.put(COUNTERS, new Counter(order.shopId(), entry.number()));
                 context.put(ENTRIES, entry);
                 return Result.ok(entry);

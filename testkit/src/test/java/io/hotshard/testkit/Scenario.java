@@ -133,6 +133,11 @@ final class Scenario implements AutoCloseable {
         return new Scenario(HOUR_MS, KIB * MIB, 4 * KIB);
     }
 
+    /** Returns the partition whose hash is distance above that of partitionId, and so on the same shard. */
+    static long getNeighborId(long partitionId, long distance) {
+        return PARTITION.getPartitionId(PARTITION.hashPartition(partitionId) + distance);
+    }
+
     /** Returns a counter of the one partition that scenarios use on the shard. */
     CounterId getCounterId(int shardId, long key) {
         return new CounterId(getPartitionId(shardId), key);

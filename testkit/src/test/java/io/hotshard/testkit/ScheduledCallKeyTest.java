@@ -38,8 +38,9 @@ final class ScheduledCallKeyTest {
             insert = TransactionFunction.define("insert", Transfer.class, Empty.class)
                     .homeIn(PARTITION, homeSelector)
                     .writes((context, transfer) -> {
-                        long key = transfer.changesKey() ? ++executionCount : 0;
-                        context.put(COUNTERS, new Counter(transfer.otherId(), key, 1, ""));
+                        long otherId = Scenario.getNeighborId(
+                                transfer.otherId(), transfer.changesKey() ? ++executionCount : 0);
+                        context.put(COUNTERS, new Counter(otherId, 0, 1, ""));
                         return Result.ok();
                     });
             schedule = TransactionFunction.define("schedule", Transfer.class, Empty.class)

@@ -44,6 +44,16 @@ class SimulationTest {
     }
 
     @Test
+    void keepsLedgersWhoseKeysChange() {
+        runSeeds("ledger", LedgerWorkload::new, SimulationMode.FIXED_PLACEMENT);
+    }
+
+    @Test
+    void keepsLedgersWhileThePlacementChanges() {
+        runSeeds("ledger-control", LedgerWorkload::new, SimulationMode.CONTROL_PLANE);
+    }
+
+    @Test
     void keepsBulkLoadedRowsWhileThePlacementChanges() {
         runSeeds("bulk-load", BulkLoadWorkload::new, SimulationMode.CONTROL_PLANE);
     }

@@ -17,25 +17,34 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** The key of a borrowed row comes from the system clock, so the call cannot commit. Times are simulated. */
+/** The key or the partition of a borrowed row comes from the system clock. Times are simulated. */
 final class SystemClockKeyTest {
     private static final int DURATION_MS = 5_000;
 
     /** The ratio of the call counts differs by about two percentage points between seeds, so the counts are summed. */
     private static final int SEED_COUNT = 10;
 
+    private boolean selectsPartition;
+
     private final TransactionFunction<Command, Counts> appendWithClockKey = CounterApplication.defineFunction(
                     "appendWithClockKey")
             .writes((context, command) -> {
                 long systemTimeMs = this.cluster.getEvents().getWallTimeMs();
-                context.put(COUNTERS, new Counter(command.buyerId(), systemTimeMs, 1, ""));
+                long buyerId = Scenario.getNeighborId(command.buyerId(), selectsPartition ? systemTimeMs : 0);
+                context.put(COUNTERS, new Counter(buyerId, systemTimeMs, 1, ""));
                 return Result.ok(new Counts(List.of()));
             });
 
     private SimulatedCluster cluster;
 
     @Test
-    void servesHomePartitionBesideOneCall() {
+    void servesHomePartitionBesideStreamOfCalls() {
+        assertLocalCallsContinue(100);
+    }
+
+    @Test
+    void servesHomePartitionBesideOneCallThatCannotCommit() {
+        selectsPartition = true;
         assertLocalCallsContinue(DURATION_MS);
     }
 
@@ -43,7 +52,8 @@ final class SystemClockKeyTest {
     @ExpectedToFail(
             value = "each new call takes the partition lock before its own backoff begins",
             withExceptions = AssertionFailedError.class)
-    void servesHomePartitionBesideStreamOfCalls() {
+    void servesHomePartitionBesideStreamOfCallsThatCannotCommit() {
+        selectsPartition = true;
         assertLocalCallsContinue(100);
     }
 

@@ -88,7 +88,7 @@ final class TicketingWorkload implements Workload {
 
     @Override
     public Application getApplication() {
-        return new LateExpiryApplication();
+        return new OrderSequenceApplication(new LateExpiryApplication());
     }
 
     @Override
@@ -135,6 +135,7 @@ final class TicketingWorkload implements Workload {
 
     @Override
     public void checkInvariants(Requests requests) {
+        OrderSequenceApplication.checkIdOrder(requests);
         endedHolds.checkHeldSeats();
         orders.forEach(order -> checkOrder(requests, order));
         List<ExpectedOrder> liveOrders =

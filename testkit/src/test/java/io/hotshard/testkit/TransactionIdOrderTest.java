@@ -58,7 +58,7 @@ final class TransactionIdOrderTest {
     }
 
     @Test
-    void keepsIdFromWhichKeyOfBorrowedRowIsComputed() {
+    void needsOneLoanIfKeyOfBorrowedRowIsComputedFromId() {
         HeldFrames grants = scenario.network.holdMessages(Grant.class);
         long homeId = scenario.getCounterId(HOME, 0).partitionId();
         Command command = new Command(homeId, List.of(remoteCounter), "copy", remoteCounter.partitionId());
@@ -70,6 +70,7 @@ final class TransactionIdOrderTest {
         assertEquals(1, scenario.sendCall(READ, OWNER, remoteCounter).awaitCount());
         assertEquals(List.of(1L, 2L), scenario.sendCall(SCAN, OWNER).awaitCounts());
         assertEquals(1, scenario.network.findSentSegments(Grant.class).size());
+        assertEntriesInCommitOrder(2);
     }
 
     private void overtakeParkedCall(HeldFrames grants) {

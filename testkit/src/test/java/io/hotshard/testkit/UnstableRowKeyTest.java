@@ -87,10 +87,12 @@ final class UnstableRowKeyTest {
                     "appendWithNewKey", Order.class, Order.class)
             .homeIn(PARTITION, Order::shopId)
             .writes((context, order) -> {
-                context.put(ENTRIES, new Entry(order.userId(), executionCount.incrementAndGet()));
+                context.put(
+                        ENTRIES,
+                        new Entry(Scenario.getNeighborId(order.userId(), executionCount.incrementAndGet()), 0));
                 return Result.ok(order);
             });
-    /** Only the key of its home row is nondeterministic. That of its borrowed row is the home partition's counter. */
+    /** Only the key of its home row is nondeterministic. The home partition's counter selects its borrowed row's partition. */
     private final TransactionFunction<Order, Order> appendWithNewHomeKey = TransactionFunction.define(
                     "appendWithNewHomeKey", Order.class, Order.class)
             .homeIn(PARTITION, Order::shopId)
@@ -99,7 +101,7 @@ final class UnstableRowKeyTest {
                 long number = counter == null ? 1 : counter.count() + 1;
                 context.put(COUNTERS, new Counter(order.shopId(), number));
                 context.put(ENTRIES, new Entry(order.shopId(), -executionCount.incrementAndGet()));
-                context.put(ENTRIES, new Entry(order.userId(), number));
+                context.put(ENTRIES, new Entry(Scenario.getNeighborId(order.userId(), number), number));
                 return Result.ok(order);
             });
 
@@ -206,7 +208,8 @@ final class UnstableRowKeyTest {
         }
 
         assertTrue(requests.exportTable(ENTRIES).stream()
-                .anyMatch(entry -> entry.userId() == order.userId() && entry.key() < localCallCount / 2));
+                .anyMatch(entry -> entry.userId() == Scenario.getNeighborId(order.userId(), entry.key())
+                        && entry.key() < localCallCount / 2));
     }
 
     /** Returns how many local calls commit in 5 s of simulated time. */

@@ -103,6 +103,10 @@ final class IdCounter {
         return ++lastId;
     }
 
+    void releaseId(long id) {
+        lastId -= id == lastId ? 1 : 0;
+    }
+
     void raiseLastId(long minLastId) {
         if (IdEpochs.getEpoch(minLastId) > getEpoch()) {
             startEpoch(minLastId);

@@ -239,6 +239,11 @@ public final class ShardMetadata {
         return ids.getLastScheduledCallId();
     }
 
+    /** Reuses an ID that only a discarded execution has seen, if it is the last. Consecutive keys take less memory. */
+    public void releaseId(long id) {
+        ids.releaseId(id);
+    }
+
     /** Returns the next ID, for a use that may write no row: the open batch is logged regardless. */
     public long allocateLoggedId() {
         loggingRequired = true;

@@ -19,8 +19,11 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
 
     public long partitionHash;
     public int argumentBytes;
-    /** 0 until the function asks for it. It is kept across executions. */
+    /** 0 until the execution asks for it. */
     public long transactionId;
+
+    /** Whether the parked call's executions share one ID, because no interval has the rows that a new one would select. */
+    public boolean keepsTransactionId;
 
     /** With the two keys, names a cold row of the home partition that the next execution will probably read. */
     public int hintedTableId = NO_TABLE;

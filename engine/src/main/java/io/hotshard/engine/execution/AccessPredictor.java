@@ -42,16 +42,16 @@ final class AccessPredictor {
     }
 
     private final Catalog catalog;
-    private final LongSupplier idAllocator;
+    private final LongSupplier lastId;
     private final Int2ObjectHashMap<Predictors> predictorsByFunctionId = new Int2ObjectHashMap<>();
     private final Operands operands = new Operands();
     private @Nullable TransactionFunction<?, ?> lastFunction;
     private Predictors lastPredictors = new Predictors();
     private int callsUntilSample;
 
-    AccessPredictor(Catalog catalog, LongSupplier idAllocator) {
+    AccessPredictor(Catalog catalog, LongSupplier lastId) {
         this.catalog = catalog;
-        this.idAllocator = idAllocator;
+        this.lastId = lastId;
     }
 
     /** Sets the hints of a new call. */
@@ -75,17 +75,15 @@ final class AccessPredictor {
         }
     }
 
-    /** Returns the lendable rows that a new call will almost certainly access, or null. It may set the transaction ID. */
+    /** Returns the lendable rows that a new call will almost certainly access, or null. */
     @Nullable
     RowKeys predictLendableRows(ClientCall call) {
         LoanPredictor predictor = getLoanPredictor(call);
         if (!predictor.isConfident(call.partitionHash)) {
             return null;
         }
-        if (predictor.usesTransactionId()) {
-            call.transactionId = idAllocator.getAsLong();
-        }
-        return predictor.predictKeys(readOperands(call));
+        operands.readCall(call.function, call.requireArguments(), lastId.getAsLong() + 1);
+        return predictor.predictKeys(operands);
     }
 
     /** Follows each execution of call. */

@@ -30,7 +30,7 @@ final class ClientCallRunner {
     private final WriteApplier writeApplier;
     private final ParkedCalls parkedCalls;
     private final ClientCallParker parker;
-    private final IdOrderingRunner<ClientCall> runner;
+    private final FunctionRunner runner;
     private final ByteWriter result = new ByteWriter();
     private AccessPredictor predictor;
 
@@ -56,7 +56,7 @@ final class ClientCallRunner {
         this.writeApplier = writeApplier;
         this.parkedCalls = parkedCalls;
         this.parker = parker;
-        this.runner = new IdOrderingRunner<>(functionRunner, transaction, decoder::tryRestoreArguments);
+        this.runner = functionRunner;
         this.predictor = predictor;
     }
 
@@ -106,7 +106,7 @@ final class ClientCallRunner {
             return false;
         }
         requests.startResult(result, homes.getResultEpoch(call.partitionHash), call);
-        Status status = runner.runFunction(call, result);
+        Status status = runner.runFunction(call, transaction, result);
         predictor.recordExecution(call, transaction);
         finishExecution(call, status, refusal);
         return true;

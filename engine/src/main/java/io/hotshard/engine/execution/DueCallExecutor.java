@@ -24,7 +24,7 @@ final class DueCallExecutor {
     /** Allows for a scan, which waits for one lent row at a time. */
     private static final int MAX_DISCARDED_EXECUTION_COUNT = 1000;
 
-    private final IdOrderingRunner<DueCall> runner;
+    private final FunctionRunner runner;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
     private final Scheduler scheduler;
@@ -46,7 +46,7 @@ final class DueCallExecutor {
             StarvingCalls starvingCalls,
             CallStatistics statistics) {
         this.argumentDecoder = call -> scheduler.tryDecodeCall(call, call.catalog);
-        this.runner = new IdOrderingRunner<>(runner, transaction, argumentDecoder);
+        this.runner = runner;
         this.starvingCalls = starvingCalls;
         this.transaction = transaction;
         this.writeApplier = writeApplier;
@@ -74,7 +74,7 @@ final class DueCallExecutor {
                 && scheduler.tryDecodeCall(call, catalog)
                 && ownership.isServed(call.partitionHash)) {
             Requests.clearResult(result);
-            Status status = runner.runFunction(call, result);
+            Status status = runner.runFunction(call, transaction, result);
             call.arguments = null;
             if (transaction.getLendableAccesses().hasMissingRows()) {
                 parkCall(call);

@@ -88,12 +88,13 @@ public final class Executor {
         this.parkedCalls = new ParkedCalls(loans, context.heap(), lock);
         this.rowCache = new RowCache(pipeline.getEffects());
         Transaction transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
-        this.starvingCalls = new StarvingCalls(context.clock(), runner, transaction, metadata, parkedCalls, lock);
+        this.starvingCalls =
+                new StarvingCalls(context.clock(), runner, transaction, metadata, loans, parkedCalls, lock);
         WriteApplier writeApplier = new WriteApplier(
                 transaction.getAccessSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
         ClientCallParker parker =
                 new ClientCallParker(requests, transaction, parkedCalls, starvingCalls, decoder::tryRestoreArguments);
-        AccessPredictor predictor = new AccessPredictor(catalog, metadata::allocateId);
+        AccessPredictor predictor = new AccessPredictor(catalog, metadata::getLastId);
         this.clientCalls = new ClientCallRunner(
                 runner, predictor, requests, decoder, homes, transaction, writeApplier, parkedCalls, parker);
         this.admission =
@@ -112,7 +113,7 @@ public final class Executor {
         catalog = newCatalog;
         intake.updateCatalog(newCatalog);
         admission.updateCatalog(newCatalog);
-        clientCalls.setPredictor(new AccessPredictor(newCatalog, metadata::allocateId));
+        clientCalls.setPredictor(new AccessPredictor(newCatalog, metadata::getLastId));
         scheduler.retryFailedCalls();
     }
 
@@ -216,11 +217,6 @@ public final class Executor {
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
     public void queueDueCalls(int maxCallCount) {
         resumer.queueDueCalls(maxCallCount);
-    }
-
-    /** Returns the least time that a parked call must see to finish, or Long.MAX_VALUE. */
-    public long getPlannedTimeMs() {
-        return starvingCalls.getPlannedTimeMs();
     }
 
     public FailingCalls getFailingScheduledCalls() {

@@ -13,6 +13,7 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.export.ExportPage;
 import io.hotshard.engine.export.ExportQueue;
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.move.Ownership;
@@ -141,16 +142,17 @@ final class ExportExecutor {
             return;
         }
         // The stored value of a lent row may be stale, so a page ends before one, or else waits for it.
-        RowKey endKey = loans.findFirstLentKey(call.startKey);
-        if (call.startKey.equals(endKey)) {
+        KeyInterval lentKey = loans.findFirstLentKey(call.startKey);
+        if (lentKey != null && lentKey.getMinKey().compareTo(call.startKey) <= 0) {
             if (!call.isParked() && parkedCalls.getExportCalls().size() >= MAX_PARKED_CALLS) {
                 refuseCall(call, MAX_PARKED_CALLS + " pages of exports are waiting for lent rows");
                 return;
             }
             call.ownershipEpoch = ownership.getEpoch();
-            parkedCalls.parkExport(call, call.startKey);
+            parkedCalls.parkExport(call, lentKey);
             return;
         }
+        RowKey endKey = lentKey == null ? null : lentKey.getMinKey();
         long lastHash = Math.min(call.lastHash, ownership.getLastServedHash(startHash));
         if (lastHash < Long.MAX_VALUE && (endKey == null || endKey.partitionHash() > lastHash)) {
             endKey = new RowKey(lastHash + 1, call.startKey.tableId(), Long.MIN_VALUE, Long.MIN_VALUE);

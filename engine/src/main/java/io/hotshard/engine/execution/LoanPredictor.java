@@ -27,11 +27,12 @@ final class LoanPredictor {
             int partitionIndex,
             int firstIndex,
             int secondIndex,
+            int spans,
             boolean startsPartition) {}
 
     private final RowKeys predictedKeys = new RowKeys(0);
     private KeyTemplate[] templates = {};
-    private boolean usesTransactionId;
+
     private long homeHash;
     private int confidence;
 
@@ -43,10 +44,6 @@ final class LoanPredictor {
         return confidence >= MIN_CONFIDENCE && callHomeHash == homeHash;
     }
 
-    boolean usesTransactionId() {
-        return usesTransactionId;
-    }
-
     /** The result is valid until the next call. */
     RowKeys predictKeys(Operands operands) {
         long[] values = operands.getValues();
@@ -56,8 +53,12 @@ final class LoanPredictor {
             if (template.startsPartition) {
                 partitionHash = template.kind.hashPartition(values[template.partitionIndex]);
             }
-            predictedKeys.addKey(
-                    partitionHash, template.tableId, values[template.firstIndex], values[template.secondIndex]);
+            predictedKeys.addInterval(
+                    partitionHash,
+                    template.tableId,
+                    values[template.firstIndex],
+                    values[template.secondIndex],
+                    template.spans);
         }
         return predictedKeys;
     }
@@ -91,7 +92,7 @@ final class LoanPredictor {
 
     private boolean tryLearnTemplates(RowKeys keys, Operands operands, Catalog catalog) {
         templates = new KeyTemplate[keys.getKeyCount()];
-        usesTransactionId = false;
+
         for (int index = 0; index < keys.getKeyCount(); index++) {
             int tableId = keys.getTableId(index);
             PartitionKind kind =
@@ -100,13 +101,14 @@ final class LoanPredictor {
                     operands.findIndex(kind.getPartitionId(keys.getPartitionHash(index))),
                     operands.findIndex(keys.getFirstKey(index)),
                     operands.findIndex(keys.getSecondKey(index)));
-            if (indexes.contains(Operands.NOT_FOUND)) {
+            if (indexes.contains(Operands.NOT_FOUND) || indexes.getFirst() == Operands.TRANSACTION_ID_INDEX) {
                 return false;
             }
-            usesTransactionId |= indexes.contains(Operands.TRANSACTION_ID_INDEX);
+            int spans = IdDependentKeys.getDirectSpans(
+                    indexes.get(1) == Operands.TRANSACTION_ID_INDEX, indexes.get(2) == Operands.TRANSACTION_ID_INDEX);
             boolean startsPartition = index == 0 || keys.getPartitionHash(index) != keys.getPartitionHash(index - 1);
-            templates[index] =
-                    new KeyTemplate(kind, tableId, indexes.get(0), indexes.get(1), indexes.get(2), startsPartition);
+            templates[index] = new KeyTemplate(
+                    kind, tableId, indexes.get(0), indexes.get(1), indexes.get(2), spans, startsPartition);
         }
         return true;
     }

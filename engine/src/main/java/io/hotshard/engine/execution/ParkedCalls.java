@@ -9,7 +9,7 @@ import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.heap.HeapPool;
-import io.hotshard.engine.key.RowKey;
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
@@ -85,10 +85,10 @@ final class ParkedCalls {
         return dueCallHeap.getUsedBytes() < MAX_DUE_CALL_BYTES && dueCallHeap.hasCapacity();
     }
 
-    /** Parks call until the lent row with this key is here. */
-    void parkExport(ExportCall call, RowKey key) {
+    /** Parks call until the lent row or interval has returned. */
+    void parkExport(ExportCall call, KeyInterval lentKey) {
         RowKeys keys = new RowKeys(1);
-        keys.addKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
+        keys.addInterval(lentKey);
         exportCalls.add(call);
         parkCall(call, CallState.AWAITING_ROWS, keys, null);
     }
@@ -120,6 +120,7 @@ final class ParkedCalls {
             countCall(call, -1);
             chargeHeap(call, 0);
             if (call instanceof FunctionCall functionCall) {
+                functionCall.keepsTransactionId = false;
                 endStarvation(functionCall);
             } else {
                 exportCalls.remove(call);

@@ -5,39 +5,38 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.call.Starvation;
+import io.hotshard.engine.key.KeySpans;
 import io.hotshard.engine.loan.CallGate;
+import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.Clock;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parks the calls that have missed rows, and lets those finish that need other rows in each execution. If the keys depend on
- * the time, the call borrows the rows for a future time, and executes when the shard's time reaches that. If they depend on
- * rows, it takes the {@link PartitionLock}. Both only choose when calls execute. See journal/bugs/loans/changing-row-keys.md.
+ * Parks the calls that have missed rows, and lets those finish that need other rows in each execution. For a new key that
+ * changes, a call borrows an interval. If other calls' commits change which partition or existing row it needs, it takes the
+ * {@link PartitionLock}. Both only choose when calls execute.
  */
 final class StarvingCalls {
     /** A wrong prediction of the rows causes one change. */
     private static final int MIN_KEY_CHANGE_COUNT = 2;
-    /** Planned times are multiples of this, so that few slices have one. It is also the least lead. */
-    private static final long TIME_STEP_MS = 8;
 
-    private static final long MAX_LEAD_MS = 2_048;
     /** A holder can need two loans. After a slower one, the lock would delay other calls and then time out. */
     private static final long MAX_LOCKING_WAIT_NS = PartitionLock.TIMEOUT_NS / 2;
-
-    /** The wait for a planned time with this lead is below MAX_LOCKING_WAIT_NS. */
-    private static final long MAX_LOCKING_LEAD_MS = 64;
 
     /** After this many key changes of a holder, the lock does not help it, as with a key from the system clock. */
     private static final int MAX_HOLDER_KEY_CHANGE_COUNT = 8;
 
     private static final int MAX_LOCK_BACKOFF_EXPONENT = 4;
+
+    /** About the duration of a loan, and prime, so that it changes most remainders of the time. */
+    private static final long PROBE_DELAY_MS = 11;
+
+    /** Calls that may never commit execute together at this interval, so that their loans share few batches. */
+    private static final long RETRY_INTERVAL_NS = 16_000_000;
 
     private final Clock clock;
     private final FunctionRunner runner;
@@ -45,16 +44,17 @@ final class StarvingCalls {
     private final ShardMetadata metadata;
     private final ParkedCalls parkedCalls;
     private final PartitionLock lock;
-    private final NavigableMap<Long, CallGate> gatesByTimeMs = new TreeMap<>();
-
-    /** The lead of the lock's holders, during which other calls wait. It falls until a loan takes longer. */
-    private long holderLeadMs = MAX_LOCKING_LEAD_MS;
+    private final Loans loans;
+    private final IdDependentKeys idDependentKeys;
+    private @Nullable CallGate retryGate;
+    private long retryNs;
 
     StarvingCalls(
             Clock clock,
             FunctionRunner runner,
             Transaction transaction,
             ShardMetadata metadata,
+            Loans loans,
             ParkedCalls parkedCalls,
             PartitionLock lock) {
         this.clock = clock;
@@ -63,86 +63,61 @@ final class StarvingCalls {
         this.metadata = metadata;
         this.parkedCalls = parkedCalls;
         this.lock = lock;
+        this.loans = loans;
+        this.idDependentKeys = new IdDependentKeys(runner, transaction, loans);
     }
 
-    /** Returns the least time at which a call has planned to execute, or Long.MAX_VALUE. */
-    long getPlannedTimeMs() {
-        return gatesByTimeMs.isEmpty() ? Long.MAX_VALUE : gatesByTimeMs.firstKey();
-    }
-
-    /** Wakes the calls whose planned time has come, and those that have waited too long for the lock. */
+    /** Wakes the calls that have waited too long for the lock, and those whose retry is due. */
     void runTimers() {
-        // The time can also go back, after all clocks were wrong.
-        while (!gatesByTimeMs.isEmpty()
-                && (gatesByTimeMs.firstKey() <= metadata.getTimeMs()
-                        || gatesByTimeMs.firstKey() > metadata.getTimeMs() + 2 * MAX_LEAD_MS)) {
-            gatesByTimeMs.pollFirstEntry().getValue().openGate();
+        if (retryGate != null && clock.getMonotonicNs() >= retryNs) {
+            retryGate.openGate();
+            retryGate = null;
         }
         if (lock.isHeld()) {
             lock.checkTimeout(clock.getMonotonicNs());
         }
     }
 
-    /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdOrderingRunner}. */
+    /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdDependentKeys#selectKeys}. */
     <C extends FunctionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
-        RowKeys keys = transaction.getLendableAccesses().getKeys();
-        boolean hasWaitedForLock = call.getState() == CallState.RESUMED_AFTER_LOCK;
-        if (call.getKeyChangeCount() < MIN_KEY_CHANGE_COUNT) {
-            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, null);
-            return;
+        RowKeys keys = idDependentKeys.selectKeys(call, argumentDecoder);
+        if (call.transactionId != 0 && !call.keepsTransactionId && !call.isParked()) {
+            metadata.releaseId(call.transactionId);
         }
+        CallGate gate = null;
+        if (call.getKeyChangeCount() > 0) {
+            RowKeys accessedKeys = keys.copyKeys();
+            keys = keys.copyKeys();
+            boolean hasChangedTable = loans.widenChangedKeys(call, keys);
+            if (call.getKeyChangeCount() >= MIN_KEY_CHANGE_COUNT && recordStarvation(call)) {
+                if (isLockUseful(call, argumentDecoder, accessedKeys, hasChangedTable ? widenToTables(keys) : keys)) {
+                    lock.requestLock(call, keys);
+                } else {
+                    lock.releaseLock(call);
+                    gate = obtainRetryGate();
+                }
+            }
+        }
+        parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, gate);
+    }
+
+    private CallGate obtainRetryGate() {
+        if (retryGate == null) {
+            retryGate = new CallGate();
+            retryNs = clock.getMonotonicNs() + RETRY_INTERVAL_NS;
+        }
+        return retryGate;
+    }
+
+    /** Records another wait of a starving call, and returns whether its last loan was fast and it has no backoff. */
+    private boolean recordStarvation(FunctionCall call) {
         long nowNs = clock.getMonotonicNs();
         Starvation starvation = call.starvation != null ? call.starvation : new Starvation();
-        boolean wasLoanPrompt = call.starvation != null && nowNs - starvation.parkedNs <= MAX_LOCKING_WAIT_NS;
-        boolean wasOnTime = starvation.plannedTimeMs == metadata.getTimeMs();
-        long waitMs = TimeUnit.NANOSECONDS.toMillis(nowNs - starvation.parkedNs);
+        boolean wasLoanFast = call.starvation != null && nowNs - starvation.parkedNs <= MAX_LOCKING_WAIT_NS;
         call.starvation = starvation;
         starvation.parkedNs = nowNs;
-        starvation.dependsOnRows |= wasOnTime;
-        if (starvation.dependsOnRows && lock.isHolder(call)) {
-            boolean wasLate = !wasOnTime && !hasWaitedForLock;
-            holderLeadMs =
-                    Math.clamp(wasLate ? waitMs * 3 / 2 : holderLeadMs * 7 / 8, TIME_STEP_MS, MAX_LOCKING_LEAD_MS);
-            if (wasLate) {
-                starvation.minHolderLeadMs = holderLeadMs;
-            }
-            starvation.leadMs = Math.max(holderLeadMs, starvation.minHolderLeadMs);
-        } else if (wasOnTime) {
-            starvation.leadMs = Math.min(starvation.leadMs, MAX_LOCKING_LEAD_MS);
-        } else if (!hasWaitedForLock || starvation.leadMs == 0) {
-            starvation.leadMs =
-                    starvation.leadMs == MAX_LEAD_MS ? TIME_STEP_MS : Math.max(2 * starvation.leadMs, TIME_STEP_MS);
-        }
         releaseUselessLock(call, starvation, nowNs);
-
-        RowKeys currentKeys = keys.copyKeys();
-        long timeMs = Math.ceilDiv(metadata.getTimeMs() + starvation.leadMs, TIME_STEP_MS) * TIME_STEP_MS;
-        RowKeys futureKeys = predictKeys(call, argumentDecoder, timeMs);
-        boolean dependsOnTime = futureKeys != null && !futureKeys.hasSameKeys(currentKeys);
-        if (wasLoanPrompt && nowNs >= starvation.lockBackoffEndNs && (!dependsOnTime || starvation.dependsOnRows)) {
-            if (futureKeys != null
-                    && dependsOnTime
-                    && hasNondeterministicKey(call, argumentDecoder, timeMs, futureKeys)) {
-                lock.releaseLock(call);
-            } else {
-                lock.requestLock(call, currentKeys);
-            }
-        }
-        CallGate turnGate = dependsOnTime ? lock.findTurnGate(call) : null;
-        starvation.plannedTimeMs = dependsOnTime && turnGate == null ? timeMs : 0;
-        if (turnGate != null) {
-            // The holder's commit changes this call's keys, and a time that was planned before it would only prolong
-            // the lock.
-            parkedCalls.parkCall(call, CallState.AWAITING_LOCK, currentKeys, turnGate);
-        } else if (futureKeys != null && dependsOnTime) {
-            parkedCalls.parkCall(
-                    call,
-                    CallState.AWAITING_ROWS,
-                    futureKeys,
-                    gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate()));
-        } else {
-            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, currentKeys, null);
-        }
+        return wasLoanFast && nowNs >= starvation.lockBackoffEndNs;
     }
 
     private void releaseUselessLock(FunctionCall call, Starvation starvation, long nowNs) {
@@ -164,7 +139,6 @@ final class StarvingCalls {
         boolean isExempt = !lock.isHeld()
                 || call.getState() == CallState.RESUMED_AFTER_LOCK
                 || call.function.isReadOnly()
-                || isPlanExempt(call.starvation)
                 || !parkedCalls.hasCapacityForLockWait(
                         call, transaction.getLendableAccesses().getKeys());
         return isExempt
@@ -172,44 +146,38 @@ final class StarvingCalls {
                 : lock.findGate(call, transaction.getLendableAccesses().getKeys());
     }
 
-    /**
-     * A call whose keys depend only on the time misses its planned time if it waits for the lock, so it waits only once.
-     * Without that wait, a stream of new calls with fast loans could change the rows of a slower holder in each of its plans.
-     */
-    private static boolean isPlanExempt(@Nullable Starvation starvation) {
-        return starvation != null
-                && starvation.plannedTimeMs != 0
-                && !starvation.dependsOnRows
-                && starvation.wasDelayedByLock;
-    }
-
     void parkForLock(FunctionCall call, CallGate gate) {
-        if (call.starvation != null) {
-            call.starvation.wasDelayedByLock = true;
-        }
+
         parkedCalls.parkCall(
                 call, CallState.AWAITING_LOCK, transaction.getLendableAccesses().getKeys(), gate);
     }
 
     /**
-     * Returns whether a second execution at timeMs, on the same rows, misses a row that is not in firstKeys. The lock cannot
-     * stabilize such a key. The result is not stored, since a key that is random among few values can also depend on a row.
+     * The lock keeps only the rows constant. So on the same rows, the call must need no row beyond accessedKeys now, and none
+     * beyond laterKeys at a later time. The result is not stored, since a key that is random among few values can also depend on a row.
      */
-    private <C extends FunctionCall> boolean hasNondeterministicKey(
-            C call, Predicate<C> argumentDecoder, long timeMs, RowKeys firstKeys) {
-        return predictKeys(call, argumentDecoder, timeMs) != null
-                && transaction.getLendableAccesses().hasMissingRowOutside(firstKeys);
+    private <C extends FunctionCall> boolean isLockUseful(
+            C call, Predicate<C> argumentDecoder, RowKeys accessedKeys, RowKeys laterKeys) {
+        return !missesOtherRow(call, argumentDecoder, metadata.getTimeMs(), accessedKeys)
+                && !missesOtherRow(call, argumentDecoder, metadata.getTimeMs() + PROBE_DELAY_MS, laterKeys);
     }
 
-    /** Returns the keys that call would access at timeMs, or null if it has none or cannot be decoded. */
-    private <C extends FunctionCall> @Nullable RowKeys predictKeys(C call, Predicate<C> argumentDecoder, long timeMs) {
+    private <C extends FunctionCall> boolean missesOtherRow(
+            C call, Predicate<C> argumentDecoder, long timeMs, RowKeys expectedKeys) {
         if (!argumentDecoder.test(call)) {
-            return null;
+            return false;
         }
         transaction.runAtPredictedTime(timeMs, () -> runner.runFunction(call, transaction, new ByteWriter()));
         call.arguments = null;
-        return transaction.getLendableAccesses().isEmpty()
-                ? null
-                : transaction.getLendableAccesses().getKeys().copyKeys();
+        return transaction.getLendableAccesses().hasMissingRowOutside(expectedKeys);
+    }
+
+    /** While a call's partitions change, it cannot learn which intervals it needs within them. */
+    private static RowKeys widenToTables(RowKeys keys) {
+        RowKeys tables = keys.copyKeys();
+        for (int index = 0; index < tables.getKeyCount(); index++) {
+            tables.setSpans(index, KeySpans.packSpans(KeySpans.UNBOUNDED, KeySpans.UNBOUNDED));
+        }
+        return tables;
     }
 }

@@ -15,6 +15,10 @@ public class KeyView {
         return this;
     }
 
+    public static KeyView copyKey(RowKey key) {
+        return new KeyView().setKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
+    }
+
     public final RowKey getKey() {
         return new RowKey(partitionHash, tableId, firstKey, secondKey);
     }

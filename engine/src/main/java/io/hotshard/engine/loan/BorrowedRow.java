@@ -1,12 +1,15 @@
 package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A row of another shard. It is pending from its request until its grant, and then present until its return. */
+/** A row or an interval of another shard. It is pending from its request until its grant, and then present until its return. */
 final class BorrowedRow extends TrackedRow implements BorrowedValue {
     private static final int SMALL_VALUE_BYTES = 48;
 
@@ -25,6 +28,12 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     private final Borrower borrower;
     private final byte[] smallValue = new byte[SMALL_VALUE_BYTES];
     private @Nullable RowGroup group;
+
+    // These two are for an interval, whose value has its ExcludedKeys.
+    private final InsertedRows insertedRows = new InsertedRows();
+
+    /** Starts at the key that a call has needed or written last. The next request asks for it. */
+    final KeyInterval latestInterval = new KeyInterval();
 
     /** A copy, since a reference to the grant would keep the values of its other rows. */
     private byte[] valueArray = smallValue;
@@ -46,24 +55,58 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     }
 
     @Override
-    public int getValueLength() {
-        return valueLength;
+    public int getValueLength(KeyView key) {
+        if (isSingleKey()) {
+            return valueLength;
+        }
+        byte[] value = insertedRows.findValue(key);
+        return value == null ? RowStore.ABSENT : value.length;
     }
 
     @Override
-    public @Nullable ByteReader readValue(ByteReader reader) {
-        return valueLength == RowStore.ABSENT ? null : reader.wrap(valueArray, 0, valueLength);
+    public @Nullable ByteReader readValue(KeyView key, ByteReader reader) {
+        if (isSingleKey()) {
+            return valueLength == RowStore.ABSENT ? null : reader.wrap(valueArray, 0, valueLength);
+        }
+        byte[] value = insertedRows.findValue(key);
+        return value == null ? null : reader.wrap(value, 0, value.length);
     }
 
     @Override
-    public void writeValue(byte[] value, int offset, int length) {
-        copyValue(value, offset, length);
+    public void writeValue(KeyView key, byte[] value, int offset, int length) {
+        int earlierBytes = insertedRows.getHeapBytes();
+        if (isSingleKey()) {
+            copyValue(value, offset, length);
+        } else {
+            insertedRows.writeValue(key, value, offset, length);
+            borrower.memory.addBytes(insertedRows.getHeapBytes() - earlierBytes);
+            latestInterval.setInterval(key, spans);
+        }
         isChanged = true;
-        borrower.addUnloggedRow(this);
+        borrower.addUnloggedRow(this, length, earlierBytes);
+    }
+
+    @Override
+    boolean providesKey(KeyView key) {
+        if (isSingleKey()) {
+            return hasKey(key);
+        }
+        return isPresent()
+                && containsKey(key)
+                && !excludesKey(key)
+                && (!insertedRows.isFull() || insertedRows.findValue(key) != null);
+    }
+
+    /** Returns whether this is a present interval whose grant lacks key, although its bounds contain that. */
+    boolean excludesKey(KeyView key) {
+        return !isSingleKey()
+                && isPresent()
+                && containsKey(key)
+                && ExcludedKeys.isExcluded(key, valueArray, 0, valueLength);
     }
 
     int getChargedBytes() {
-        return valueArray == smallValue ? 0 : valueArray.length;
+        return (valueArray == smallValue ? 0 : valueArray.length) + insertedRows.getHeapBytes();
     }
 
     private void copyValue(byte[] value, int offset, int length) {
@@ -92,6 +135,10 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     void setGroup(@Nullable RowGroup newGroup) {
         group = newGroup;
         setValueArray(smallValue);
+        if (isChanged && !isSingleKey()) {
+            borrower.memory.addBytes(-insertedRows.getHeapBytes());
+            insertedRows.clear();
+        }
         isChanged = false;
         isContended = false;
 
@@ -112,7 +159,10 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     }
 
     void writeReturn(ReturnedRows.Writer writer) {
-        if (isChanged) {
+        if (isChanged && !isSingleKey()) {
+            ByteWriter value = insertedRows.encodeRows(this);
+            writer.writeChangedRow(loanId, rowIndex, value.getArray(), 0, value.getLength());
+        } else if (isChanged) {
             writer.writeChangedRow(loanId, rowIndex, valueArray, 0, valueLength);
         } else {
             writer.writeUnchangedRows(loanId, 1L << rowIndex);

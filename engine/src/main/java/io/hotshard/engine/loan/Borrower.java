@@ -2,6 +2,8 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
@@ -19,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The borrower's side of loans. A call first tries an {@link OptimisticGroup} if it can. Otherwise its rows are tracked,
- * and each has one request, however many calls need it.
+ * and each has one request, however many calls need it. Calls share overlapping intervals too, so no two pending ones overlap.
  *
  * <p>Only the {@link Outbox} is replicated. Requests and present rows end with the leader's term, so to a later leader a
  * row is returned, with the value that the outbox holds, or unchanged if it has none.
  */
 final class Borrower {
     private static final int MAX_UNLOGGED_BYTES = 64 * 1024;
+    private static final int MAX_RELOGGED_BYTES = 2 * 1024 * 1024;
 
     final BorrowedMemory memory;
 
@@ -38,12 +41,17 @@ final class Borrower {
     private final AcquireTable acquires;
     private final RowTable<BorrowedRow> rows = new RowTable<>(() -> new BorrowedRow(this));
     private final Int2ObjectHashMap<RemoteOwner> ownersByShardId = new Int2ObjectHashMap<>();
+    private final KeyInterval groupKey = new KeyInterval();
     private final List<RemoteOwner> recallingOwners = new ArrayList<>();
 
     /** The rows changed since the last {@link #logPresentRows}. Most have been returned, and so logged, by then. */
     private final List<BorrowedRow> changedRows = new ArrayList<>();
 
     private int changedBytes;
+
+    /** The earlier rows of the changed intervals, which are logged again with them. */
+    private int reloggedBytes;
+
     private int presentRowCount;
 
     /** Returns what earlier leaders left in the outbox. */
@@ -104,19 +112,46 @@ final class Borrower {
     }
 
     @Nullable
-    BorrowedValue findPresentRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        BorrowedValue grantedRow = grantedRows.findRow(partitionHash, tableId, firstKey, secondKey);
-        if (grantedRow != null) {
-            return grantedRow;
+    BorrowedValue findPresentRow(KeyView key) {
+        BorrowedValue grantedRow = grantedRows.findRow(key);
+        return grantedRow != null ? grantedRow : findProvidingRow(key);
+    }
+
+    /** Returns the present tracked row or interval through which calls access key. */
+    private @Nullable BorrowedRow findProvidingRow(KeyView key) {
+        BorrowedRow row = rows.findRow(key);
+        if (row != null && row.isPresent()) {
+            return row;
         }
-        BorrowedRow row = rows.findRow(partitionHash, tableId, firstKey, secondKey);
-        return row != null && row.isPresent() ? row : null;
+        row = rows.findFirstInterval(key);
+        while (row != null && !row.providesKey(key)) {
+            row = rows.findNextInterval(row);
+        }
+        return row;
+    }
+
+    /** Returns a present tracked row with which a call that has requested key can execute. */
+    private @Nullable BorrowedRow findSharedRow(KeyInterval key) {
+        return key.isSingleKey() ? findProvidingRow(key) : findOverlappingInterval(key, true);
+    }
+
+    private @Nullable BorrowedRow findPendingRow(KeyInterval key) {
+        BorrowedRow row = key.isSingleKey() ? rows.findRow(key) : findOverlappingInterval(key, false);
+        return row == null || row.isPresent() ? null : row;
+    }
+
+    private @Nullable BorrowedRow findOverlappingInterval(KeyInterval interval, boolean isPresent) {
+        BorrowedRow row = rows.findFirstInterval(interval);
+        while (row != null && (row == interval || row.isPresent() != isPresent || !row.overlapsInterval(interval))) {
+            row = rows.findNextInterval(row);
+        }
+        return row;
     }
 
     /** Returns whether a call already waits for the row with the key at index. */
     boolean hasWaiters(RowKeys keys, int index) {
-        BorrowedRow row = rows.findRow(keys, index);
-        return row != null && !row.isPresent() && row.hasClaims();
+        BorrowedRow row = findPendingRow(keys.readKey(index, groupKey));
+        return row != null && row.hasClaims();
     }
 
     /** Requests keys, which all belong to ownerShardId, unless one is tracked, or isPredicted and the owner is late.
@@ -134,11 +169,15 @@ final class Borrower {
     private boolean isAnyRowTracked(RowKeys keys, long rowMask) {
         for (long mask = rows.getRowCount() == 0 ? 0 : rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
-            if (rows.mayContainPartition(keys.getPartitionHash(index)) && rows.findRow(keys, index) != null) {
+            if (rows.mayContainPartition(keys.getPartitionHash(index)) && isTracked(keys.readKey(index, groupKey))) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean isTracked(KeyInterval key) {
+        return findSharedRow(key) != null || findPendingRow(key) != null;
     }
 
     /**
@@ -183,22 +222,18 @@ final class Borrower {
         Reservation reservation = new Reservation(call, waiters, true);
         call.reservation = reservation;
         reservation.setAwaitedShardId(group.owner.getShardId());
-        RowKeys keys = group.keys;
         for (long mask = call.groupRowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
-            BorrowedRow row = rows.findRow(keys, index);
-            if (row != null && row.isPresent()) {
+            KeyInterval key = group.keys.readKey(index, groupKey);
+            BorrowedRow row = findSharedRow(key);
+            if (row != null) {
                 // Only an owner that has lost its history grants a present row again.
                 returnUntrackedRow(group, 1L << index);
                 reservation.claimRow(row);
             } else if ((group.presentRowMask & (1L << index)) != 0) {
-                reservation.claimRow(trackGrantedRow(group, index, row));
+                reservation.claimRow(trackGrantedRow(group, index, key));
             } else {
-                reservation.deferKey(
-                        keys.getPartitionHash(index),
-                        keys.getTableId(index),
-                        keys.getFirstKey(index),
-                        keys.getSecondKey(index));
+                reservation.deferKey(key);
             }
         }
         group.releaseUnusedGrant(memory);
@@ -212,37 +247,46 @@ final class Borrower {
         group.owner.removeRows(group, rowBit);
     }
 
-    /** The calls that wait for pendingRow, which has the same key, share the grant. */
-    private BorrowedRow trackGrantedRow(OptimisticGroup group, int rowIndex, @Nullable BorrowedRow pendingRow) {
+    /** The calls that wait for the same key share the grant. */
+    private BorrowedRow trackGrantedRow(OptimisticGroup group, int rowIndex, KeyInterval key) {
+        BorrowedRow pendingRow = key.isSingleKey() ? rows.findRow(key) : null;
         if (pendingRow != null) {
             removeFromGroup(pendingRow);
         }
-        BorrowedRow row = pendingRow != null ? pendingRow : rows.addRow(group.keys, rowIndex);
+        BorrowedRow row = pendingRow != null ? pendingRow : addRow(key);
         group.trackRow(rowIndex, row);
         row.limitRetention(group.contenderTimestamp);
         acceptRow(row, group.getGrant());
         return row;
     }
 
+    private BorrowedRow addRow(KeyInterval key) {
+        BorrowedRow row = rows.addRow(key);
+        row.latestInterval.setInterval(key, key.spans);
+        return row;
+    }
+
     /**
-     * Returns the row with the key at index, present or requested with at most timestamp. The caller must claim it.
-     * Returns null if it is not present and ownerShardId is NO_SHARD.
+     * Returns the row for key, present or requested with at most timestamp. The caller must claim it. Returns null if it
+     * is not present and ownerShardId is NO_SHARD.
+     *
+     * @param isDeferred false if the call has just executed, so that no present interval has what it needs of an interval
      */
     @Nullable
-    BorrowedRow requestRow(RowKeys keys, int index, int ownerShardId, long timestamp) {
-
-        BorrowedRow row = rows.findRow(keys, index);
-        if (row != null && row.isPresent()) {
+    BorrowedRow requestRow(KeyInterval key, boolean isDeferred, int ownerShardId, long timestamp) {
+        BorrowedRow row = isDeferred || key.isSingleKey() ? findSharedRow(key) : null;
+        if (row != null || ownerShardId == Frames.NO_SHARD) {
             return row;
         }
-        if (ownerShardId == Frames.NO_SHARD) {
-            return null;
-        }
+        row = findPendingRow(key);
         if (row == null) {
-            row = rows.addRow(keys, index);
+            row = addRow(key);
             getOwner(ownerShardId).requestRow(row, timestamp);
         } else if (timestamp < row.getGroup().timestamp || ownerShardId != row.getOwnerShardId()) {
             replaceRequest(row, getOwner(ownerShardId), Math.min(timestamp, row.getGroup().timestamp));
+        }
+        if (!isDeferred) {
+            row.latestInterval.setInterval(key, key.spans);
         }
         return row;
     }
@@ -259,13 +303,31 @@ final class Borrower {
             row.isUnlogged = false;
             presentRowCount--;
         }
-        if (row.hasClaims()) {
-            replaceRequest(row, owner, row.findOldestClaimTimestamp());
-        } else {
-            removeFromGroup(row);
-            row.setGroup(null);
-            rows.removeRow(row);
+        if (!row.hasClaims()) {
+            removeRow(row);
+            return;
         }
+        if (!row.isSingleKey()) {
+            row.setPresent(false);
+            row.setInterval(row.latestInterval, row.latestInterval.spans);
+            mergePendingIntervals(row);
+        }
+        replaceRequest(row, owner, row.findOldestClaimTimestamp());
+    }
+
+    /** Withdraws the other requests that overlap interval, and lets their calls wait for it instead. */
+    private void mergePendingIntervals(BorrowedRow interval) {
+        BorrowedRow other;
+        while ((other = findOverlappingInterval(interval, false)) != null) {
+            other.moveClaimsTo(interval);
+            removeRow(other);
+        }
+    }
+
+    private void removeRow(BorrowedRow row) {
+        removeFromGroup(row);
+        row.setGroup(null);
+        rows.removeRow(row);
     }
 
     long prefetchGroup(ShardLink link, long acquireNumber) {
@@ -332,6 +394,9 @@ final class Borrower {
     }
 
     private void acceptRow(BorrowedRow row, Grant grant) {
+        if (!row.isSingleKey()) {
+            mergePendingIntervals(row);
+        }
         // Later calls can use the row, but a stream of them must not keep it here.
         row.limitRetention(timestamps.getCurrentTimestamp() + 1);
         row.acceptGrant(grant);
@@ -354,7 +419,9 @@ final class Borrower {
         }
         // Pending rows are included, since the message can overtake the grant.
 
-        for (long mask = contention.rowMask() & group.trackedRowMask; mask != 0; mask &= mask - 1) {
+        for (long mask = contention.rowMask() & group.trackedRowMask;
+                mask != 0;
+                mask &= (mask - 1) & group.trackedRowMask) {
             BorrowedRow row = group.getFirstRow(mask);
 
             row.isContended = true;
@@ -402,16 +469,19 @@ final class Borrower {
         links.sendAfterCommit(link, new LoanMessage.FenceReply(fence.lastLoggedId(), loans));
     }
 
-    void addUnloggedRow(BorrowedRow row) {
-        changedBytes += row.getValueLength() + Long.BYTES;
+    /** earlierBytes is the size of the rows that an interval had before this change. */
+    void addUnloggedRow(BorrowedRow row, int valueLength, int earlierBytes) {
+        changedBytes += valueLength + Long.BYTES;
         if (!row.isUnlogged) {
+            reloggedBytes += earlierBytes;
             row.isUnlogged = true;
             changedRows.add(row);
         }
     }
 
     void limitUnloggedBytes() {
-        if (changedBytes > MAX_UNLOGGED_BYTES) {
+        // A growing interval is logged whenever it has doubled.
+        if (changedBytes > MAX_UNLOGGED_BYTES + reloggedBytes || reloggedBytes > MAX_RELOGGED_BYTES) {
             logPresentRows();
         }
     }
@@ -454,6 +524,7 @@ final class Borrower {
         }
         changedRows.clear();
         changedBytes = 0;
+        reloggedBytes = 0;
     }
 
     private void replaceRequest(BorrowedRow row, RemoteOwner owner, long timestamp) {

@@ -1,19 +1,24 @@
 package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that an {@link OptimisticGroup} has borrowed for the running call alone. They are never tracked: the call
- * reads them in the grant, and writes them straight to the return.
+ * reads them in the grant, and writes them straight to the return. An interval has one entry there, so its rows are collected first.
  */
 final class GrantedRows {
     /** The row at one index of the open group. */
     final class Row implements BorrowedValue {
         private final int rowIndex;
+        private final ByteWriter insertedRows = new ByteWriter();
 
         private Row(int rowIndex) {
             this.rowIndex = rowIndex;
@@ -30,29 +35,58 @@ final class GrantedRows {
         }
 
         @Override
-        public int getValueLength() {
-            return getGroup().getGrant().getValueLength(rowIndex);
+        public int getValueLength(KeyView key) {
+            return getGroup().keys.isSingleKey(rowIndex)
+                    ? getGroup().getGrant().getValueLength(rowIndex)
+                    : RowStore.ABSENT;
         }
 
         @Override
-        public @Nullable ByteReader readValue(ByteReader reader) {
+        public @Nullable ByteReader readValue(KeyView key, ByteReader reader) {
             Grant grant = getGroup().getGrant();
-            int length = grant.getValueLength(rowIndex);
+            int length = getValueLength(key);
             return length < 0 ? null : reader.wrap(grant.values(), grant.getValueOffset(rowIndex), length);
         }
 
         @Override
-        public void writeValue(byte[] value, int offset, int length) {
+        public void writeValue(KeyView key, byte[] value, int offset, int length) {
+            RowKeys keys = getGroup().keys;
+            if (keys.isSingleKey(rowIndex)) {
+                returnValue(value, offset, length);
+            } else if (length >= 0) {
+                ReturnedRows.writeInsertedRow(
+                        keys.readKey(rowIndex, interval),
+                        key.firstKey,
+                        key.secondKey,
+                        value,
+                        offset,
+                        length,
+                        insertedRows);
+                changedIntervalMask |= 1L << rowIndex;
+            }
+        }
+
+        private void returnValue(byte[] value, int offset, int length) {
             unreturnedRowMask &= ~(1L << rowIndex);
             returnWriter.returnChangedRow(
                     getGroup().owner, getGroup().getGrant().loanId(), rowIndex, value, offset, length);
         }
+
+        private boolean isExcluded(KeyView key) {
+            Grant grant = getGroup().getGrant();
+            return ExcludedKeys.isExcluded(
+                    key, grant.values(), grant.getValueOffset(rowIndex), grant.getValueLength(rowIndex));
+        }
     }
 
+    private static final int MAX_SPARE_BYTES = 1024;
+
     private final ReturnWriter returnWriter;
+    private final KeyInterval interval = new KeyInterval();
     private final Row[] rowsByIndex = new Row[LoanMessage.MAX_ROW_COUNT];
     private @Nullable OptimisticGroup group;
     private long unreturnedRowMask;
+    private long changedIntervalMask;
 
     GrantedRows(ReturnWriter returnWriter) {
         this.returnWriter = returnWriter;
@@ -70,10 +104,12 @@ final class GrantedRows {
     }
 
     @Nullable
-    Row findRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+    Row findRow(KeyView key) {
         for (long mask = unreturnedRowMask; mask != 0; mask &= mask - 1) {
             int rowIndex = Long.numberOfTrailingZeros(mask);
-            if (getGroup().keys.hasKeyAt(rowIndex, partitionHash, tableId, firstKey, secondKey)) {
+            RowKeys keys = getGroup().keys;
+            if (keys.containsKeyAt(rowIndex, key)
+                    && (keys.isSingleKey(rowIndex) || !rowsByIndex[rowIndex].isExcluded(key))) {
                 return rowsByIndex[rowIndex];
             }
         }
@@ -82,6 +118,11 @@ final class GrantedRows {
 
     /** Ends the call's access, and returns the mask of the rows that it has not changed. */
     long closeRows() {
+        for (; changedIntervalMask != 0; changedIntervalMask &= changedIntervalMask - 1) {
+            Row row = rowsByIndex[Long.numberOfTrailingZeros(changedIntervalMask)];
+            row.returnValue(row.insertedRows.getArray(), 0, row.insertedRows.getLength());
+            row.insertedRows.clearAndTrim(MAX_SPARE_BYTES);
+        }
         long rowMask = unreturnedRowMask;
         group = null;
         unreturnedRowMask = 0;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a grant, which a call reads in place: {@code offset:4[rowCount + 1] bytes}. A value lies between two
- * consecutive offsets. The second has its sign bit set if the row is absent.
+ * consecutive offsets. The second has its sign bit set if the row is absent. An interval has its {@link ExcludedKeys}.
  */
 final class GrantedValues {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -19,13 +19,13 @@ final class GrantedValues {
 
     private GrantedValues() {}
 
-    /** Returns the stored values of the keys whose index has a bit in rowMask, or null if they exceed maxBytes. */
-    static byte @Nullable [] encodeValues(RowStore rows, RowKeys keys, long rowMask, int maxBytes, ByteWriter scratch) {
+    /** Returns the values of the loan's rows whose index has a bit in rowMask, or null if they exceed maxBytes. */
+    static byte @Nullable [] encodeValues(RowStore rows, Loan loan, long rowMask, int maxBytes, ByteWriter scratch) {
         scratch.clear();
         int entryOffset = scratch.reserveBytes((Long.bitCount(rowMask) + 1) * Integer.BYTES);
         scratch.setInt(entryOffset, scratch.getLength());
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            int length = readRow(rows, keys, Long.numberOfTrailingZeros(mask), scratch);
+            int length = readRow(rows, loan, Long.numberOfTrailingZeros(mask), scratch);
             if (scratch.getLength() > maxBytes) {
                 return null;
             }
@@ -36,15 +36,23 @@ final class GrantedValues {
     }
 
     /** Returns the length of what {@link #encodeValues} would return. */
-    static int measureValues(RowStore rows, RowKeys keys, long rowMask) {
+    static int measureValues(RowStore rows, Loan loan, long rowMask) {
         int byteCount = (Long.bitCount(rowMask) + 1) * Integer.BYTES;
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            byteCount += Math.max(0, readRow(rows, keys, Long.numberOfTrailingZeros(mask), null));
+            byteCount += Math.max(0, readRow(rows, loan, Long.numberOfTrailingZeros(mask), null));
         }
         return byteCount;
     }
 
-    private static int readRow(RowStore rows, RowKeys keys, int index, @Nullable ByteWriter output) {
+    private static int readRow(RowStore rows, Loan loan, int index, @Nullable ByteWriter output) {
+        RowKeys keys = loan.keys;
+        if (!keys.isSingleKey(index)) {
+            byte[] excludedKeys = loan.getExcludedKeys(index);
+            if (excludedKeys != null && output != null) {
+                output.writeBytes(excludedKeys);
+            }
+            return excludedKeys == null ? RowStore.ABSENT : excludedKeys.length;
+        }
         return rows.get(
                 keys.getPartitionHash(index),
                 keys.getTableId(index),

@@ -22,7 +22,7 @@ record LazyGrant(
                 isEarly,
                 growthBytes,
                 latestTimeMs,
-                GrantedValues.measureValues(rows, loan.keys, loan.rowMask));
+                GrantedValues.measureValues(rows, loan, loan.rowMask));
     }
 
     @Override
@@ -34,7 +34,7 @@ record LazyGrant(
     public void encode(ByteWriter writer) {
         if (loan.rowMask == rowMask) {
             byte[] values =
-                    GrantedValues.encodeValues(rows, loan.keys, rowMask, Integer.MAX_VALUE, new ByteWriter(valueBytes));
+                    GrantedValues.encodeValues(rows, loan, rowMask, Integer.MAX_VALUE, new ByteWriter(valueBytes));
             loan.createGrant(isEarly, growthBytes, latestTimeMs, Objects.requireNonNull(values))
                     .encode(writer);
         } else {

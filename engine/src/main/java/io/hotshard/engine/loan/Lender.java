@@ -6,7 +6,8 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.context.WriteLimits;
-import io.hotshard.engine.key.RowKey;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
@@ -22,6 +23,8 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -36,6 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A parked scan claims the start key of its table. No row of that table and partition is lent to a younger call
  * meanwhile, because the scan would starve if a new row left before each lent one returned.
+ *
+ * <p>An interval waits only for the intervals that overlap it. It is lent without its {@link ExcludedKeys}.
  */
 final class Lender {
     private static final Logger LOGGER = LoggerFactory.getLogger(Lender.class);
@@ -54,15 +59,22 @@ final class Lender {
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
-    private final OwnedRows ownedRows = new OwnedRows(this);
+    private final OwnedRows ownedRows;
     private final List<OwnedRow> returnedRows = new ArrayList<>();
 
     private final List<Loan> unloggedLoans = new ArrayList<>();
     private final ByteWriter scratch = new ByteWriter();
+    private final ExcludedKeys excludedKeys = new ExcludedKeys();
+    private final KeyInterval messageKey = new KeyInterval();
+    private final KeyInterval tableStart = new KeyInterval();
 
     /** Collects rows until {@link #sendGrant}, which ends each operation that can lend one. */
     private @Nullable Loan unsentLoan;
 
+    /** The borrower of the row that {@link #applyEntry} applies. */
+    private int returningShardId;
+
+    private final Consumer<KeyView> changeRecorder = this::recordChange;
     private long earlyGrantCount;
     private long restoredLoanCount;
 
@@ -79,6 +91,7 @@ final class Lender {
         this.ownership = ownership;
         this.effects = effects;
         this.rows = effects.getRows();
+        this.ownedRows = new OwnedRows(this, rows);
         this.metadata = metadata;
         this.epochs = epochs;
         this.timestamps = timestamps;
@@ -104,10 +117,8 @@ final class Lender {
      */
     void restoreLoan(Loan loan) {
         for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
-            RowKey key = loan.keys.getKey(Long.numberOfTrailingZeros(mask));
-            if (!ownership.isOwned(key.partitionHash())
-                    || ownedRows.findLoan(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey())
-                            != null) {
+            KeyInterval key = loan.keys.readKey(Long.numberOfTrailingZeros(mask), messageKey);
+            if (!ownership.isOwned(key.partitionHash) || (key.isSingleKey() && isLentByItself(key))) {
                 loan.rowMask &= ~Long.lowestOneBit(mask);
             }
         }
@@ -117,6 +128,11 @@ final class Lender {
             recallLoan(loan);
             restoredLoanCount++;
         }
+    }
+
+    /** A restored interval can seem to cover a key that its grant has excluded. */
+    private boolean isLentByItself(KeyView key) {
+        return ownedRows.findTrackedOrLentRow(key) != null;
     }
 
     boolean hasLoans() {
@@ -131,7 +147,7 @@ final class Lender {
         return restoredLoanCount;
     }
 
-    Stream<RowKey> streamLentKeys() {
+    Stream<KeyInterval> streamLentKeys() {
         return loansById.values().stream().flatMap(Loan::streamLentKeys);
     }
 
@@ -141,7 +157,7 @@ final class Lender {
 
     long findOldestLoanId(ShardRange range) {
         return loansById.values().stream()
-                .filter(loan -> loan.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash())))
+                .filter(loan -> loan.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash)))
                 .mapToLong(loan -> loan.loanId)
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -157,44 +173,105 @@ final class Lender {
                 .sum();
     }
 
-    /** Returns the row with the key at index, for a local call with timestamp. The caller must claim it. */
-    OwnedRow requestRow(RowKeys keys, int index, long timestamp) {
-        OwnedRow row = ownedRows.getOrAddRow(keys, index);
-        reportContention(row, timestamp);
-        return row;
+    /**
+     * Claims a single key, or a lent interval that overlaps key, for a local call. A call that waits for an interval also
+     * claims the table's start like a scan, since its next execution can need another key of the next interval.
+     */
+    void claimRow(KeyInterval key, Reservation reservation) {
+        OwnedRow row =
+                key.isSingleKey() ? ownedRows.getOrAddRow(key) : ownedRows.findBlockingInterval(key, Long.MIN_VALUE);
+        if (row != null) {
+            reportContention(row, reservation.timestamp);
+            reservation.claimRow(row);
+            if (!row.getAwaitedRow().isSingleKey()) {
+                reservation.claimRow(ownedRows.getOrAddRow(getTableStart(key)));
+            }
+        }
     }
 
     void handleAcquire(ShardLink link, Acquire acquire) {
         RowKeys keys = acquire.keys();
-        boolean canWait = acquire.timestamp() != CallTimestamps.NONE;
         boolean isAnswered = false;
+        long intervalMask = 0;
         prefetchRows(keys, acquire.rowMask());
         for (long mask = acquire.rowMask(); mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
-            OwnedRow row = ownedRows.findBusyRow(keys, index);
-            if (row == null
-                    && !isHeldByScan(keys.getPartitionHash(index), keys.getTableId(index), acquire.timestamp())) {
-                lendRow(link, acquire, index);
-            } else if (row != null && isRepetition(row.loan, link, acquire)) {
-                isAnswered = true;
-            } else if (canWait) {
-                addWaiter(ownedRows.getOrAddRow(keys, index), link, acquire, index);
+            if (keys.isSingleKey(index)) {
+                isAnswered |= requestRow(link, acquire, index);
+            } else {
+                intervalMask |= 1L << index;
             }
         }
-        if (!canWait && !isAnswered && unsentLoan == null) {
+        // The intervals come last, so that they cover no other key of the acquire.
+        for (long mask = intervalMask; mask != 0; mask &= mask - 1) {
+            isAnswered |= requestInterval(link, acquire, Long.numberOfTrailingZeros(mask));
+        }
+        if (!acquire.canWait() && !isAnswered && unsentLoan == null) {
             links.sendAfterCommit(link, new LoanMessage.Decline(acquire.acquireNumber(), link.getTerm()));
         }
         sendGrant();
     }
 
-    private void addWaiter(OwnedRow row, ShardLink link, Acquire acquire, int rowIndex) {
+    /** Returns whether the acquire is a repetition, and the row is lent to it already. */
+    private boolean requestRow(ShardLink link, Acquire acquire, int rowIndex) {
+        KeyInterval key = acquire.keys().readKey(rowIndex, messageKey);
+        OwnedRow row = ownedRows.findBusyRow(key);
+        if (row == null && !isHeldByScan(key, acquire.timestamp())) {
+            lendRow(link, acquire, rowIndex, key, List.of());
+        } else if (row != null && row.isLent() && isRepetition(row.loan, link, acquire)) {
+            return true;
+        } else if (acquire.canWait()) {
+            addWaiter(ownedRows.getOrAddRow(key), link, acquire, rowIndex);
+        }
+        return false;
+    }
 
+    private void addWaiter(OwnedRow row, ShardLink link, Acquire acquire, int rowIndex) {
         row.addWaiter(new Waiter(link, link.getTerm(), acquire, rowIndex));
-        // The calls of one shard share a row, and so never contend for it.
-        if (row.loan != null && row.loan.borrowerShardId != link.getShardId()) {
+        // The calls of one shard share a row, and so never contend for it. An interval can lack a key that it covers.
+        if (row.loan != null && (row.loan.borrowerShardId != link.getShardId() || !row.isLent())) {
             reportContention(row, acquire.timestamp());
         }
         serveWaiters(row);
+    }
+
+    /** See {@link #requestRow}. */
+    private boolean requestInterval(ShardLink link, Acquire acquire, int rowIndex) {
+        KeyInterval interval = acquire.keys().readKey(rowIndex, messageKey);
+        List<OwnedRow> busyRows = ownedRows.listRowsOfTable(interval);
+        if (busyRows.isEmpty()) {
+            lendRow(link, acquire, rowIndex, interval, busyRows);
+            return false;
+        }
+        for (OwnedRow row : busyRows) {
+            if (row.isLent() && row.rowIndex == rowIndex && isRepetition(row.loan, link, acquire)) {
+                return true;
+            }
+        }
+        if (ownedRows.findBlockingInterval(interval, acquire.timestamp()) == null
+                && !isHeldByScan(interval, acquire.timestamp())) {
+            lendRow(link, acquire, rowIndex, interval, busyRows);
+        } else if (acquire.canWait()) {
+            addIntervalWaiter(interval, new Waiter(link, link.getTerm(), acquire, rowIndex), busyRows);
+        }
+        return false;
+    }
+
+    /** A shard never waits for two overlapping intervals, so it has withdrawn the earlier of two such requests. */
+    private void addIntervalWaiter(KeyInterval interval, Waiter waiter, List<OwnedRow> busyRows) {
+        for (OwnedRow row : busyRows) {
+            Waiter other = row.isSingleKey() || !row.overlapsInterval(interval) ? null : row.findWaiter(waiter.link());
+            if (other != null && other.supersedes(waiter)) {
+                return;
+            } else if (other != null) {
+                row.takeOldestWaiter();
+                row.markReturned();
+                ownedRows.removeRow(row);
+            }
+        }
+        OwnedRow request = ownedRows.addRow(interval);
+        request.addWaiter(waiter);
+        serveWaiters(request);
     }
 
     private void prefetchRows(RowKeys keys, long rowMask) {
@@ -288,34 +365,36 @@ final class Lender {
     private void applyEntry(Loan loan, ReturnedRows returned) {
         for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
-            RowKeys keys = loan.keys;
-            returned.applyChange(keys, index, effects);
-            if (returned.isChanged()) {
-                links.getLink(loan.borrowerShardId)
-                        .getHistory()
-                        .recordReturnedRow(
-                                keys.getPartitionHash(index),
-                                keys.getTableId(index),
-                                keys.getFirstKey(index),
-                                keys.getSecondKey(index));
-            }
-            epochs.markUncommitted(keys.hashKey(index));
-            OwnedRow row = ownedRows.findRow(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index));
-            if (row != null) {
-                row.loan = null;
-                returnedRows.add(row);
+            KeyInterval key = loan.keys.readKey(index, messageKey);
+            returningShardId = loan.borrowerShardId;
+            returned.applyChanges(key, effects, changeRecorder);
+            boolean isTracked = (loan.trackedRowMask & (1L << index)) != 0;
+            if (key.isSingleKey()) {
+                epochs.markRowUncommitted(key);
+                if (isTracked) {
+                    OwnedRow row = Objects.requireNonNull(ownedRows.findRow(key));
+                    row.markReturned();
+                    returnedRows.add(row);
+                }
+            } else {
+                epochs.markIntervalUncommitted(key);
+                if (isTracked) {
+                    returnedRows.addAll(ownedRows.releaseInterval(key, loan, index));
+                }
             }
         }
         loan.rowMask &= ~returned.getRowMask();
     }
 
+    private void recordChange(KeyView key) {
+        links.getLink(returningShardId)
+                .getHistory()
+                .recordReturnedRow(key.partitionHash, key.tableId, key.firstKey, key.secondKey);
+    }
+
     void handleReleasedClaim(OwnedRow row) {
         if (row.firstKey == Long.MIN_VALUE && row.secondKey == Long.MIN_VALUE) {
-            ownedRows.listRowsOfTable(row.partitionHash, row.tableId).forEach(this::serveWaiters);
+            ownedRows.listRowsOfTable(row).forEach(this::serveWaiters);
         } else {
             serveWaiters(row);
         }
@@ -324,14 +403,24 @@ final class Lender {
 
     /** Gives a row that is not lent to its oldest waiter, or stops tracking it if no call needs it. */
     private void serveWaiters(OwnedRow row) {
+        if (!row.isSingleKey() && row.loan == null && row.hasWaiters()) {
+            OwnedRow blockingInterval = ownedRows.findBlockingInterval(row, row.getContenderTimestamp());
+            if (blockingInterval != null) {
+                row.markCovered(blockingInterval);
+                if (row.findWaiter(links.getLink(row.getAwaitedShardId())) == null) {
+                    reportContention(row, row.getContenderTimestamp());
+                }
+            }
+        }
         while (row.loan == null
                 && row.hasWaiters()
                 && !row.isRetained()
-                && !isHeldByScan(row.partitionHash, row.tableId, row.getContenderTimestamp())) {
+                && !isHeldByScan(row, row.getContenderTimestamp())) {
             Waiter waiter = row.takeOldestWaiter();
             if (waiter.borrowerTerm() == waiter.link().getTerm()) {
                 links.closeBatchEarly();
-                lendRow(waiter.link(), waiter.acquire(), waiter.rowIndex());
+                List<OwnedRow> busyRows = row.isSingleKey() ? List.of() : ownedRows.listRowsOfTable(row);
+                lendRow(waiter.link(), waiter.acquire(), waiter.rowIndex(), row, busyRows);
                 reportContention(row, Math.min(row.getContenderTimestamp(), row.findOldestClaimTimestamp()));
             }
         }
@@ -344,13 +433,20 @@ final class Lender {
     }
 
     /** Returns whether a parked scan of this table and partition is older than timestamp. */
-    private boolean isHeldByScan(long partitionHash, int tableId, long timestamp) {
-        OwnedRow startRow = ownedRows.findRow(partitionHash, tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+    private boolean isHeldByScan(KeyView key, long timestamp) {
+        OwnedRow startRow = ownedRows.findRow(getTableStart(key));
         return startRow != null && startRow.findOldestClaimTimestamp() < timestamp;
     }
 
+    /** The result is valid until the next call. */
+    private KeyInterval getTableStart(KeyView key) {
+        tableStart.setKey(key.partitionHash, key.tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+        return tableStart;
+    }
+
     /** Tells the borrower, if the row is lent, that a call with timestamp waits for it. */
-    private void reportContention(OwnedRow row, long timestamp) {
+    private void reportContention(OwnedRow neededRow, long timestamp) {
+        OwnedRow row = neededRow.getAwaitedRow();
         Loan loan = row.loan;
         if (loan != null && timestamp < row.reportedTimestamp) {
             row.reportedTimestamp = timestamp;
@@ -377,10 +473,15 @@ final class Lender {
         links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber, loan.rowMask));
     }
 
-    /** Adds a free row to the unsent loan, or redirects the request if this shard does not serve the row. */
-    private void lendRow(ShardLink link, Acquire acquire, int rowIndex) {
+    /**
+     * Adds a free row to the unsent loan, or redirects the request if this shard does not serve the row.
+     *
+     * @param key the one at rowIndex; its {@link OwnedRow} if it is tracked
+     * @param busyRows for an interval, the tracked rows of its table
+     */
+    private void lendRow(ShardLink link, Acquire acquire, int rowIndex, KeyInterval key, List<OwnedRow> busyRows) {
         long acquireNumber = acquire.acquireNumber();
-        long partitionHash = acquire.keys().getPartitionHash(rowIndex);
+        long partitionHash = key.partitionHash;
         if (!ownership.isServed(partitionHash)) {
             ShardRange range = ownership.findRedirect(partitionHash);
             links.sendAfterCommit(link, new Redirect(acquireNumber, link.getTerm(), 1L << rowIndex, range));
@@ -394,7 +495,15 @@ final class Lender {
             unsentLoan = loan;
         }
         loan.rowMask |= 1L << rowIndex;
-        ownedRows.addLentRow(loan, rowIndex);
+        byte[] encodedKeys = key.isSingleKey() ? null : excludedKeys.encodeKeys(key, rows, busyRows);
+        if (encodedKeys != null) {
+            loan.setExcludedKeys(rowIndex, encodedKeys);
+        }
+        if (key instanceof OwnedRow row) {
+            row.markLent(loan, rowIndex);
+        } else {
+            ownedRows.addLentRow(loan, rowIndex);
+        }
     }
 
     /** Logs the unsent loan, if there is one, and grants it early or once the open batch has committed. */
@@ -406,8 +515,7 @@ final class Lender {
         unsentLoan = null;
         logLoan(loan);
         boolean isEarly = epochs.canGrantEarly(loan);
-        byte[] values =
-                GrantedValues.encodeValues(rows, loan.keys, loan.rowMask, links.getMaxCopiedContentBytes(), scratch);
+        byte[] values = GrantedValues.encodeValues(rows, loan, loan.rowMask, links.getMaxCopiedContentBytes(), scratch);
         long growthBytes =
                 limits.isDiskFull() ? 0 : Math.ceilDiv(limits.getSpareRowBytes(), loanCountsByShardId.size());
         LinkMessage grant = values != null

@@ -5,6 +5,8 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.move.Ownership;
 import java.util.List;
@@ -23,6 +25,12 @@ final class LendingEpochs {
 
     /** At most 100 commits/s for loans alone, while a returned row is rarely requested again this soon. */
     private static final long MAX_COMMIT_DELAY_NS = 10_000_000;
+
+    // What has changed in a table. The key (0, 0) has its own type, so that a row without key components costs one
+    // entry.
+    private static final int ZERO_KEY = 1;
+    private static final int OTHER_KEY = 2;
+    private static final int INTERVAL = 4;
 
     private static final class Epoch {
         final int borrowerShardId;
@@ -46,6 +54,7 @@ final class LendingEpochs {
     private final Ownership ownership;
     private final UncommittedRows uncommittedRows = new UncommittedRows();
     private final Int2ObjectHashMap<Epoch> epochsByShardId = new Int2ObjectHashMap<>();
+    private final KeyInterval lentKey = new KeyInterval();
     private int observedOwnershipEpoch;
     /** At least the ID counter when the served ranges last changed. */
     private long rangeChangeId;
@@ -94,11 +103,30 @@ final class LendingEpochs {
         }
     }
 
-    /** Reports that the open batch may write a row, or ends its loan. An epoch that opens later commits no earlier. */
-    void markUncommitted(int keyHash) {
-        if (!epochsByShardId.isEmpty()) {
-            uncommittedRows.addRow(keyHash, metadata.getLastId(), pipeline.getCommittedLastId());
+    /** Reports that the open batch may write a row, or ends its loan. */
+    void markRowUncommitted(KeyView key) {
+        if (isZeroKey(key)) {
+            markUncommitted(key.hashTable(), ZERO_KEY);
+        } else {
+            markUncommitted(key.hashTable(), OTHER_KEY);
+            markUncommitted(key.hashKey(), OTHER_KEY);
         }
+    }
+
+    /** Reports that the open batch ends the loan of interval. */
+    void markIntervalUncommitted(KeyView interval) {
+        markUncommitted(interval.hashTable(), INTERVAL);
+    }
+
+    /** An epoch that opens later commits no earlier. */
+    private void markUncommitted(int hash, int changeType) {
+        if (!epochsByShardId.isEmpty()) {
+            uncommittedRows.addRow(hash, changeType, metadata.getLastId(), pipeline.getCommittedLastId());
+        }
+    }
+
+    private static boolean isZeroKey(KeyView key) {
+        return (key.firstKey | key.secondKey) == 0;
     }
 
     /** Returns whether every later leader will have the values of the loan's rows, and will learn of the loan. */
@@ -117,6 +145,26 @@ final class LendingEpochs {
                 && epoch.openingId < committedId
                 && rangeChangeId < committedId
                 && loan.loanId <= committedId + ShardMetadata.RESERVED_ID_COUNT
-                && !uncommittedRows.containsAny(loan.keys, loan.rowMask, committedId);
+                && !hasUncommittedRow(loan, committedId);
+    }
+
+    private boolean hasUncommittedRow(Loan loan, long committedId) {
+        for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
+            if (isUncommitted(loan.keys.readKey(Long.numberOfTrailingZeros(mask), lentKey), committedId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An interval counts as overlapping every key of its table. */
+    private boolean isUncommitted(KeyInterval key, long committedId) {
+        if (!key.isSingleKey()) {
+            return uncommittedRows.containsRow(key.hashTable(), ZERO_KEY | OTHER_KEY | INTERVAL, committedId);
+        } else if (isZeroKey(key)) {
+            return uncommittedRows.containsRow(key.hashTable(), ZERO_KEY | INTERVAL, committedId);
+        }
+        return uncommittedRows.containsRow(key.hashKey(), OTHER_KEY, committedId)
+                || uncommittedRows.containsRow(key.hashTable(), INTERVAL, committedId);
     }
 }

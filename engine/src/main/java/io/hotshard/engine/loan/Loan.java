@@ -2,9 +2,12 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.key.RowKey;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's record of the rows of one acquire that it granted together. Each keeps its index in that acquire, and is
@@ -31,6 +34,12 @@ final class Loan {
     /** The rows under whose partition {@link OwnedRows} has indexed this loan. */
     long indexedRowMask;
 
+    /** The lent rows that have an {@link OwnedRow}. */
+    long trackedRowMask;
+
+    /** By row index, the {@link ExcludedKeys} of each interval that has any. Only the grant needs them. */
+    private byte @Nullable [][] excludedKeys;
+
     Loan(long loanId, int borrowerShardId, long borrowerTerm, long acquireNumber, RowKeys keys) {
         this.loanId = loanId;
         this.borrowerShardId = borrowerShardId;
@@ -39,15 +48,24 @@ final class Loan {
         this.keys = keys;
     }
 
-    /** Returns the index of the lent row with this key, or -1. */
-    int findRowIndex(long partitionHash, int tableId, long firstKey, long secondKey) {
+    /** Returns the mask of the lent rows in the table and partition of key. */
+    long findRowsOfTable(KeyView key) {
+        long tableRowMask = 0;
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            int rowIndex = Long.numberOfTrailingZeros(mask);
-            if (keys.hasKeyAt(rowIndex, partitionHash, tableId, firstKey, secondKey)) {
-                return rowIndex;
-            }
+            tableRowMask |= keys.isInTableAt(Long.numberOfTrailingZeros(mask), key) ? Long.lowestOneBit(mask) : 0;
         }
-        return -1;
+        return tableRowMask;
+    }
+
+    byte @Nullable [] getExcludedKeys(int rowIndex) {
+        return excludedKeys == null ? null : excludedKeys[rowIndex];
+    }
+
+    void setExcludedKeys(int rowIndex, byte[] encodedKeys) {
+        if (excludedKeys == null) {
+            excludedKeys = new byte[keys.getKeyCount()][];
+        }
+        excludedKeys[rowIndex] = encodedKeys;
     }
 
     LoanMessage.Grant createGrant(boolean isEarly, long growthBytes, long latestTimeMs, byte[] values) {
@@ -55,9 +73,9 @@ final class Loan {
                 loanId, borrowerTerm, acquireNumber, isEarly, growthBytes, latestTimeMs, rowMask, values);
     }
 
-    Stream<RowKey> streamLentKeys() {
+    Stream<KeyInterval> streamLentKeys() {
         return LongStream.iterate(rowMask, mask -> mask != 0, mask -> mask & (mask - 1))
-                .mapToObj(mask -> keys.getKey(Long.numberOfTrailingZeros(mask)));
+                .mapToObj(mask -> keys.readKey(Long.numberOfTrailingZeros(mask), new KeyInterval()));
     }
 
     void encode(ByteWriter writer) {

@@ -34,7 +34,7 @@ public sealed interface LoanMessage extends LinkMessage {
      * Borrower to owner: lend each of these rows once it is free and no older call waits for it.
      *
      * @param timestamp NONE to ask for one grant of only the rows that are free now
-     * @param keys by row index
+     * @param keys by row index; an interval counts as one row
      */
     record Acquire(long acquireNumber, long timestamp, long rowMask, RowKeys keys) implements LoanMessage {
         @Override
@@ -49,6 +49,10 @@ public sealed interface LoanMessage extends LinkMessage {
         @Override
         public int getDecodingOverheadBytes() {
             return OBJECT_BYTES + keys.getHeapBytes();
+        }
+
+        boolean canWait() {
+            return timestamp != CallTimestamps.NONE;
         }
 
         private static Acquire decode(long acquireNumber, ByteReader reader) {

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.storage.rows.RowStore;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,7 +43,8 @@ public final class LoanSettlement {
             Loan loan = findLoan(returned.getLoanId());
             if (loan != null) {
                 for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
-                    returned.applyChange(loan.keys, Long.numberOfTrailingZeros(mask), ownerSink);
+                    KeyInterval key = loan.keys.readKey(Long.numberOfTrailingZeros(mask), new KeyInterval());
+                    returned.applyChanges(key, ownerSink, _ -> {});
                 }
             }
         }

@@ -5,6 +5,9 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeySpans;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.LinkWait;
@@ -14,6 +17,7 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -42,6 +46,8 @@ public final class Loans {
     private final IncomingReturns incomingReturns;
     private final EpochRequester epochRequester;
     private final Borrower borrower;
+    private final IntervalPlanner intervalPlanner;
+    private final KeyInterval claimedKey = new KeyInterval();
     private final PredictedAcquires predictedAcquires = new PredictedAcquires();
     /** The reservations that have waited for rows since the last timer tick. */
     private final List<Reservation> timedReservations = new ArrayList<>();
@@ -69,6 +75,7 @@ public final class Loans {
                 new IncomingReturns(links, lender, fences, context.heap().openAccount(HeapPool.LINK_RECEIVES));
         BorrowedMemory memory = new BorrowedMemory(context.heap().openAccount(HeapPool.BORROWED_ROWS));
         this.borrower = new Borrower(links, effects, metadata, timestamps, memory, canGrow);
+        this.intervalPlanner = new IntervalPlanner(borrower, this::isOwned);
     }
 
     public void setTime(long newNowNs) {
@@ -80,22 +87,22 @@ public final class Loans {
     }
 
     /** Returns false if the row may be on loan. Otherwise the running function can read and write it. */
-    public boolean tryAccessOwnedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+    public boolean tryAccessOwnedRow(KeyView key) {
         boolean isLending = lender.hasLoans() || epochs.getEpochCount() > 0 || fences.isPending();
-        return !isLending || tryAccessLendableRow(partitionHash, tableId, firstKey, secondKey);
+        return !isLending || tryAccessLendableRow(key);
     }
 
-    private boolean tryAccessLendableRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (fences.isPending() || lender.getOwnedRows().findLoan(partitionHash, tableId, firstKey, secondKey) != null) {
+    private boolean tryAccessLendableRow(KeyView key) {
+        if (fences.isPending() || lender.getOwnedRows().findLoan(key) != null) {
             return false;
         }
-        epochs.markUncommitted(RowKey.hashKey(partitionHash, tableId, firstKey, secondKey));
+        epochs.markRowUncommitted(key);
         return true;
     }
 
     /** Returns the row of another shard if it is here. Any call can use it, until the next release or message. */
-    public @Nullable BorrowedValue findBorrowedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return borrower.findPresentRow(partitionHash, tableId, firstKey, secondKey);
+    public @Nullable BorrowedValue findBorrowedRow(KeyView key) {
+        return borrower.findPresentRow(key);
     }
 
     /** Returns whether a call already waits for another shard's row among keys. */
@@ -110,14 +117,14 @@ public final class Loans {
 
     /** Returns the other shard that has the missing row with the key at index. */
     public int getHoldingShardId(RowKeys keys, int index) {
-        long partitionHash = keys.getPartitionHash(index);
-        Loan loan = lender.getOwnedRows()
-                .findLoan(partitionHash, keys.getTableId(index), keys.getFirstKey(index), keys.getSecondKey(index));
-        return loan != null ? loan.borrowerShardId : ownership.findRemoteShardId(partitionHash);
+        KeyInterval key = keys.readKey(index, new KeyInterval());
+        OwnedRow interval = key.isSingleKey() ? null : lender.getOwnedRows().findBlockingInterval(key, Long.MIN_VALUE);
+        Loan loan = interval != null ? interval.loan : lender.getOwnedRows().findLoan(key);
+        return loan != null ? loan.borrowerShardId : ownership.findRemoteShardId(key.partitionHash);
     }
 
     public boolean hasLentRows(ShardRange range) {
-        return fences.isPending() || lender.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash()));
+        return fences.isPending() || lender.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash));
     }
 
     /** Returns the least ID of a loan of range's rows, Long.MAX_VALUE if there is none, or 0 while they are unknown. */
@@ -128,29 +135,31 @@ public final class Loans {
     /** Returns whether a row of key's table and partition, absent ones included, is lent, claimed or waited for. */
     public boolean isTableContended(RowKey key) {
         return fences.isPending()
-                || !lender.getOwnedRows()
-                        .listRowsOfTable(key.partitionHash(), key.tableId())
-                        .isEmpty();
+                || !lender.getOwnedRows().listRowsOfTable(KeyView.copyKey(key)).isEmpty();
     }
 
-    /** Returns the highest lent key from firstKey through lastKey, which are in one table and partition. */
-    public @Nullable RowKey findLastLentKey(RowKey firstKey, RowKey lastKey) {
-        return lender.getOwnedRows().listRowsOfTable(firstKey.partitionHash(), firstKey.tableId()).stream()
-                .filter(row -> row.loan != null)
-                .map(row -> new RowKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey))
-                .filter(key -> key.compareTo(firstKey) >= 0 && key.compareTo(lastKey) <= 0)
-                .max(RowKey::compareTo)
+    /**
+     * Returns the highest lent key or interval that can have a row from firstKey through lastKey, which are in one table and
+     * partition. It is valid until the next release or message.
+     */
+    public @Nullable KeyInterval findLastLentKey(RowKey firstKey, RowKey lastKey) {
+        return lender.getOwnedRows().listRowsOfTable(KeyView.copyKey(firstKey)).stream()
+                .filter(row -> row.isLent()
+                        && row.getMaxKey().compareTo(firstKey) >= 0
+                        && row.getMinKey().compareTo(lastKey) <= 0)
+                .max(Comparator.comparing(KeyInterval::getMinKey))
                 .orElse(null);
     }
 
-    /** Returns the lowest lent key of startKey's table, in any partition, from startKey on. */
-    public @Nullable RowKey findFirstLentKey(RowKey startKey) {
+    /** Returns the lowest lent key or interval of startKey's table, in any partition, that can have a row from startKey on. */
+    public @Nullable KeyInterval findFirstLentKey(RowKey startKey) {
         if (fences.isPending()) {
-            return startKey;
+            return new KeyInterval().setInterval(KeyView.copyKey(startKey), KeySpans.NONE);
         }
         return lender.streamLentKeys()
-                .filter(key -> key.tableId() == startKey.tableId() && key.compareTo(startKey) >= 0)
-                .min(RowKey::compareTo)
+                .filter(key ->
+                        key.tableId == startKey.tableId() && key.getMaxKey().compareTo(startKey) >= 0)
+                .min(Comparator.comparing(KeyInterval::getMinKey))
                 .orElse(null);
     }
 
@@ -193,8 +202,24 @@ public final class Loans {
         return true;
     }
 
-    /** Starts a wait for keys and a closed gate. Without a gate, a key must be missing. They replace the earlier keys. */
-    public void requestRows(RowWaiter call, RowKeys keys, @Nullable CallGate gate) {
+    /**
+     * Lets a parked call request intervals for those of keys that have replaced its borrowed keys. Returns whether it has also
+     * borrowed a row of a table and partition in which it needs none any more.
+     */
+    public boolean widenChangedKeys(RowWaiter call, RowKeys keys) {
+        List<BorrowedRow> unusedRows = Objects.requireNonNull(call.reservation).listUnusedRows(keys);
+        intervalPlanner.widenChangedKeys(keys, unusedRows);
+        List<KeyInterval> neededKeys = keys.listKeys();
+        return unusedRows.stream().anyMatch(row -> neededKeys.stream().noneMatch(row::isInTableOf));
+    }
+
+    /** Starts a wait for accessedKeys and a closed gate. Without a gate, a key must be missing. They replace the earlier keys. */
+    public void requestRows(RowWaiter call, RowKeys accessedKeys, @Nullable CallGate gate) {
+        borrower.claimGroupRows(call);
+        if (call.excludedKeyCount > 0) {
+            IntervalPlanner.narrowDescendingSpans(accessedKeys, call.excludedKeyCount);
+        }
+        RowKeys keys = intervalPlanner.mergeIntervals(accessedKeys);
         if (!call.isParked()) {
             call.timestamp = timestamps.issueTimestamp(nowNs);
             int ownerShardId = gate == null ? findSoleOwnerShardId(keys) : Frames.NO_SHARD;
@@ -204,14 +229,27 @@ public final class Loans {
             }
             call.reservation = new Reservation(call, getWaiters(), false);
         }
-        borrower.claimGroupRows(call);
         Reservation reservation = Objects.requireNonNull(call.reservation);
-        call.keyChangeCount += reservation.releaseClaimsExcept(keys) ? 1 : 0;
+        countKeyChanges(call, reservation.listUnusedRows(accessedKeys), accessedKeys);
+        reservation.releaseClaimsExcept(keys);
         if (gate != null) {
             reservation.claimRow(gate);
         }
-        if (claimRows(reservation, keys)) {
+        if (claimRows(reservation, keys, false)) {
             throw new IllegalStateException("no row is missing among keyCount=" + keys.getKeyCount());
+        }
+    }
+
+    private static void countKeyChanges(RowWaiter call, List<BorrowedRow> unusedRows, RowKeys keys) {
+        if (unusedRows.isEmpty()) {
+            return;
+        }
+        List<KeyInterval> intervals =
+                keys.listKeys().stream().filter(key -> !key.isSingleKey()).toList();
+        if (unusedRows.stream().anyMatch(row -> intervals.stream().anyMatch(row::excludesKey))) {
+            call.excludedKeyCount++;
+        } else {
+            call.keyChangeCount++;
         }
     }
 
@@ -244,7 +282,7 @@ public final class Loans {
         Reservation reservation = Objects.requireNonNull(call.reservation);
 
         RowKeys deferredKeys = reservation.takeDeferredKeys();
-        return (deferredKeys == null || call.isAwaitingPredictedRows() || claimRows(reservation, deferredKeys))
+        return (deferredKeys == null || call.isAwaitingPredictedRows() || claimRows(reservation, deferredKeys, true))
                 && checkOutboxCapacity(reservation);
     }
 
@@ -281,25 +319,27 @@ public final class Loans {
         }
         call.timestamp = null;
         call.keyChangeCount = 0;
+        call.excludedKeyCount = 0;
     }
 
-    /** Returns true if all claimed rows are present, and otherwise starts a wait. */
-    private boolean claimRows(Reservation reservation, RowKeys keys) {
+    /** Returns true if all claimed rows are present, and otherwise starts a wait. See {@link Borrower#requestRow} for isDeferred. */
+    private boolean claimRows(Reservation reservation, RowKeys keys, boolean isDeferred) {
         if (fences.isPending() && hasOwnedKey(keys)) {
             waitForFences(reservation, keys);
             return false;
         }
         for (int index = 0; index < keys.getKeyCount(); index++) {
-            long partitionHash = keys.getPartitionHash(index);
-            TrackedRow row = isOwned(partitionHash)
-                    ? lender.requestRow(keys, index, reservation.timestamp)
-                    : borrower.requestRow(
-                            keys, index, ownership.findRemoteShardId(partitionHash), reservation.timestamp);
+            KeyInterval key = keys.readKey(index, claimedKey);
+            if (isOwned(key.partitionHash)) {
+                lender.claimRow(key, reservation);
+                continue;
+            }
+            BorrowedRow row = borrower.requestRow(
+                    key, isDeferred, ownership.findRemoteShardId(key.partitionHash), reservation.timestamp);
             if (row != null) {
                 reservation.claimRow(row);
             } else {
-                reservation.deferKey(
-                        partitionHash, keys.getTableId(index), keys.getFirstKey(index), keys.getSecondKey(index));
+                reservation.deferKey(key);
             }
         }
         if (reservation.getDeferredKeys() != null) {
@@ -319,11 +359,7 @@ public final class Loans {
     private void waitForFences(Reservation reservation, RowKeys keys) {
         reservation.deferClaims(_ -> true);
         for (int index = 0; index < keys.getKeyCount(); index++) {
-            reservation.deferKey(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index));
+            reservation.deferKey(keys.readKey(index, claimedKey));
         }
         reservation.startWait(nowNs);
         reservation.setAwaitedShardId(Frames.NO_SHARD);

@@ -1,5 +1,6 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import java.util.Arrays;
 import java.util.Objects;
@@ -68,17 +69,23 @@ final class OptimisticGroup extends RowGroup {
         }
     }
 
-    /** Returns declinedRowMask, plus the first row with the key of each declined one. */
+    /** Returns declinedRowMask, plus each granted row that overlaps a declined one. */
     long findContendedRows(long declinedRowMask) {
+        if (declinedRowMask == 0) {
+            return 0;
+        }
         long rowMask = declinedRowMask;
+        KeyInterval declinedKey = new KeyInterval();
+        KeyInterval grantedKey = new KeyInterval();
         for (long mask = declinedRowMask; mask != 0; mask &= mask - 1) {
-            int index = Long.numberOfTrailingZeros(mask);
-            int firstIndex = keys.findKey(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index));
-            rowMask |= 1L << firstIndex;
+            keys.readKey(Long.numberOfTrailingZeros(mask), declinedKey);
+            for (long grantedMask = presentRowMask & ~rowMask; grantedMask != 0; grantedMask &= grantedMask - 1) {
+                int index = Long.numberOfTrailingZeros(grantedMask);
+                if (keys.isInTableAt(index, declinedKey)
+                        && keys.readKey(index, grantedKey).overlapsInterval(declinedKey)) {
+                    rowMask |= 1L << index;
+                }
+            }
         }
         return rowMask;
     }

@@ -6,13 +6,22 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A row of this shard that {@link OwnedRows} tracks. */
+/** A row of this shard that {@link OwnedRows} tracks, or one request or loan of an interval. */
 final class OwnedRow extends TrackedRow {
     /** Another shard's request for the row, which is at rowIndex of its acquire. */
-    record Waiter(ShardLink link, long borrowerTerm, LoanMessage.Acquire acquire, int rowIndex) {}
+    record Waiter(ShardLink link, long borrowerTerm, LoanMessage.Acquire acquire, int rowIndex) {
+        /** Returns whether other, a request of the same shard, is this one again or an earlier one. */
+        boolean supersedes(Waiter other) {
+            return borrowerTerm == other.borrowerTerm && acquire.acquireNumber() >= other.acquire.acquireNumber();
+        }
+    }
 
     @Nullable
     Loan loan;
+
+    /** The lent interval for which this row waits. loan is then that interval's. */
+    @Nullable
+    OwnedRow coveringInterval;
 
     /** The borrower need not hear of a waiter with this timestamp or a later one. */
     long reportedTimestamp;
@@ -44,10 +53,47 @@ final class OwnedRow extends TrackedRow {
     }
 
     void markLent(Loan newLoan, int newRowIndex) {
+        if (loan != null) {
+            throw new IllegalStateException(
+                    "loanId=" + newLoan.loanId + " has key=" + getKey() + " of loanId=" + loan.loanId);
+        }
         loan = newLoan;
+        newLoan.trackedRowMask |= 1L << newRowIndex;
         rowIndex = newRowIndex;
         reportedTimestamp = CallTimestamps.NONE;
         setPresent(false);
+    }
+
+    void markCovered(OwnedRow interval) {
+        loan = interval.loan;
+        coveringInterval = interval;
+        setPresent(false);
+    }
+
+    /** {@link Lender} then lends the row again, or makes it present. */
+    void markReturned() {
+        loan = null;
+        coveringInterval = null;
+    }
+
+    /** Returns whether this is itself a row of its loan. */
+    boolean isLent() {
+        return loan != null && coveringInterval == null;
+    }
+
+    /** Returns the row whose return ends the wait for this one. */
+    OwnedRow getAwaitedRow() {
+        return coveringInterval != null ? coveringInterval : this;
+    }
+
+    @Nullable
+    Waiter findWaiter(ShardLink link) {
+        for (Waiter waiter : waiters) {
+            if (waiter.link == link) {
+                return waiter;
+            }
+        }
+        return null;
     }
 
     boolean hasWaiters() {
@@ -56,14 +102,11 @@ final class OwnedRow extends TrackedRow {
 
     /** Replaces an earlier request of the same shard, which has withdrawn it, and ignores a repeated or late one. */
     void addWaiter(Waiter waiter) {
-        for (Waiter other : waiters) {
-            if (other.link == waiter.link
-                    && other.borrowerTerm == waiter.borrowerTerm
-                    && other.acquire.acquireNumber() >= waiter.acquire.acquireNumber()) {
-                return;
-            }
+        Waiter other = findWaiter(waiter.link);
+        if (other != null && other.supersedes(waiter)) {
+            return;
         }
-        waiters.removeIf(other -> other.link == waiter.link);
+        waiters.removeIf(earlier -> earlier.link == waiter.link);
         int index = waiters.size();
         while (index > 0 && waiters.get(index - 1).acquire.timestamp() > waiter.acquire.timestamp()) {
             index--;

@@ -1,6 +1,9 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.protocol.Frames;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -175,17 +178,17 @@ final class Reservation {
         releaseClaims(row -> {
             boolean isDeferred = condition.test(row);
             if (isDeferred && !(row instanceof CallGate)) {
-                deferKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
+                deferKey(row);
             }
             return isDeferred;
         });
     }
 
-    void deferKey(long partitionHash, int tableId, long firstKey, long secondKey) {
+    void deferKey(KeyInterval key) {
         if (deferredKeys == null) {
             deferredKeys = new RowKeys(1);
         }
-        deferredKeys.addKey(partitionHash, tableId, firstKey, secondKey);
+        deferredKeys.addInterval(key);
     }
 
     @Nullable
@@ -200,22 +203,32 @@ final class Reservation {
         return keys;
     }
 
-    /** Returns whether a claim on a borrowed row was released. */
-    boolean releaseClaimsExcept(RowKeys keys) {
-        if (firstClaim == null) {
-            return false;
+    /** Returns the claimed rows of other shards that provide none of keys. */
+    List<BorrowedRow> listUnusedRows(RowKeys keys) {
+        List<BorrowedRow> rows = new ArrayList<>();
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+            if (claim.row instanceof BorrowedRow row && !providesAnyKey(row, keys, false)) {
+                rows.add(row);
+            }
         }
-        int borrowedCount = countBorrowedClaims();
-        releaseClaims(row -> keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0);
-        return countBorrowedClaims() < borrowedCount;
+        return rows;
     }
 
-    private int countBorrowedClaims() {
-        int borrowedCount = 0;
-        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
-            borrowedCount += claim.row instanceof BorrowedRow ? 1 : 0;
+    /** An interval among keys replaces the present ones. */
+    void releaseClaimsExcept(RowKeys keys) {
+        if (firstClaim != null) {
+            releaseClaims(row -> !providesAnyKey(row, keys, true));
         }
-        return borrowedCount;
+    }
+
+    private static boolean providesAnyKey(TrackedRow row, RowKeys keys, boolean ignoresIntervals) {
+        KeyInterval key = new KeyInterval();
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            if ((!ignoresIntervals || keys.isSingleKey(index)) && row.providesKey(keys.readKey(index, key))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void releaseAll() {

@@ -2,13 +2,25 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeySpans;
+import io.hotshard.engine.key.KeyView;
+import java.util.function.Consumer;
 
 /**
  * Writes and iterates the content of an outbox row or a return.
  *
  * <pre>
  * 0:1 { flagsAndRowIndex:1 [loanId:var] [length+1:var bytes] }*     loanId if it differs from the last; a value if it has changed
+ * </pre>
+ *
+ * The value of an interval has its inserted rows. A key component is omitted if its span is 0, and otherwise relative to
+ * the interval's:
+ *
+ * <pre>
+ * { [firstKey:var] [secondKey:var] length:var bytes }*
  * </pre>
  *
  * An outbox row of system schema 1 starts with a loan ID, which is never 0, and returns whole loans:
@@ -149,27 +161,70 @@ final class ReturnedRows {
         return rowMask;
     }
 
-    /** Writes the entry's value, if it has one, to the row with the key at index. */
-    void applyChange(RowKeys keys, int index, EffectSink effects) {
+    /** Appends a row of interval to that interval's value. */
+    static void writeInsertedRow(
+            KeyInterval interval,
+            long firstKey,
+            long secondKey,
+            byte[] value,
+            int offset,
+            int length,
+            ByteWriter output) {
+        if (KeySpans.getFirstSpan(interval.spans) != 0) {
+            output.writeSignedVarLong(firstKey - interval.firstKey);
+        }
+        if (KeySpans.getSecondSpan(interval.spans) != 0) {
+            output.writeSignedVarLong(secondKey - interval.secondKey);
+        }
+        output.writeSizedBytes(value, offset, length);
+    }
+
+    /** Writes the entry's changes to the row or interval lentKey, and passes onChange the key of each. */
+    void applyChanges(KeyInterval lentKey, EffectSink effects, Consumer<KeyView> onChange) {
         if (!isChanged) {
             return;
         }
-        if (valueLength < 0) {
-            effects.deleteRow(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index));
-        } else {
-            int offset = reader.getPosition() - valueLength;
-            effects.putRow(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index),
-                    reader.getArray(),
-                    offset,
-                    valueLength);
+        if (!lentKey.isSingleKey()) {
+            insertRows(lentKey, effects, onChange);
+            return;
         }
+        if (valueLength < 0) {
+            effects.deleteRow(lentKey.partitionHash, lentKey.tableId, lentKey.firstKey, lentKey.secondKey);
+        } else {
+            putRow(lentKey, reader.getPosition() - valueLength, valueLength, effects);
+        }
+        onChange.accept(lentKey);
+    }
+
+    /** To allocate nothing, it reads the entry's value again with the same reader, and moves interval to each row's key. */
+    private void insertRows(KeyInterval interval, EffectSink effects, Consumer<KeyView> onChange) {
+        long firstStart = interval.firstKey;
+        long secondStart = interval.secondKey;
+        int remainingBytes = reader.getRemainingBytes();
+        int length = Math.max(valueLength, 0);
+        reader.wrap(reader.getArray(), reader.getPosition() - length, length);
+        while (reader.hasRemaining()) {
+            interval.firstKey = readComponent(firstStart, KeySpans.getFirstSpan(interval.spans));
+            interval.secondKey = readComponent(secondStart, KeySpans.getSecondSpan(interval.spans));
+            int rowLength = reader.readLength();
+            putRow(interval, reader.skipBytes(rowLength), rowLength, effects);
+            onChange.accept(interval);
+        }
+        reader.wrap(reader.getArray(), reader.getPosition(), remainingBytes);
+        interval.firstKey = firstStart;
+        interval.secondKey = secondStart;
+    }
+
+    private long readComponent(long start, int span) {
+        long value = span == 0 ? start : start + reader.readSignedVarLong();
+        if (!KeySpans.containsValue(start, span, value)) {
+            throw new MalformedDataException("a return of loanId=" + loanId + " has key=" + value
+                    + " outside the interval with start=" + start + " and span=" + span);
+        }
+        return value;
+    }
+
+    private void putRow(KeyView key, int offset, int length, EffectSink effects) {
+        effects.putRow(key.partitionHash, key.tableId, key.firstKey, key.secondKey, reader.getArray(), offset, length);
     }
 }

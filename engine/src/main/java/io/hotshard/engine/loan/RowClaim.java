@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Says that one call needs one row. It is a node of that row's list and of that call's list. */
 final class RowClaim {
     final Reservation reservation;
-    final TrackedRow row;
+    TrackedRow row;
 
     @Nullable
     RowClaim previous;

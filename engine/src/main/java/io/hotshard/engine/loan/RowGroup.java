@@ -42,7 +42,7 @@ sealed class RowGroup permits OptimisticGroup {
     }
 
     final void addPendingRow(BorrowedRow row) {
-        trackRow(keys.addKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey), row);
+        trackRow(keys.addInterval(row), row);
         pendingRowMask |= 1L << row.rowIndex;
     }
 

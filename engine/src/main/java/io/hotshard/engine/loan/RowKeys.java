@@ -2,12 +2,18 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.key.RowKey;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeySpans;
+import io.hotshard.engine.key.KeyView;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A reusable list of row keys, without an object per key. */
+/** A reusable list of {@link KeyInterval}s, most of which are single keys, without an object for each. */
 public final class RowKeys {
+    /** The partition hash; the spans and the table ID; and the two key components. */
     private static final int FIELD_COUNT = 4;
 
     private long[] fields;
@@ -32,29 +38,77 @@ public final class RowKeys {
 
     /** Returns the index of the new key. */
     public int addKey(long partitionHash, int tableId, long firstKey, long secondKey) {
+        return addInterval(partitionHash, tableId, firstKey, secondKey, KeySpans.NONE);
+    }
+
+    public int addInterval(KeyInterval interval) {
+        return addInterval(
+                interval.partitionHash, interval.tableId, interval.firstKey, interval.secondKey, interval.spans);
+    }
+
+    public int addInterval(long partitionHash, int tableId, long firstKey, long secondKey, int spans) {
         int offset = FIELD_COUNT * keyCount;
         if (offset == fields.length) {
             fields = Arrays.copyOf(fields, 2 * offset + FIELD_COUNT);
         }
         fields[offset] = partitionHash;
-        fields[offset + 1] = tableId;
+        fields[offset + 1] = packTableField(tableId, spans);
         fields[offset + 2] = firstKey;
         fields[offset + 3] = secondKey;
         return keyCount++;
     }
 
-    /** Returns the first index of this key, or -1. */
-    public int findKey(long partitionHash, int tableId, long firstKey, long secondKey) {
-        for (int index = 0; index < keyCount; index++) {
-            if (hasKeyAt(index, partitionHash, tableId, firstKey, secondKey)) {
-                return index;
-            }
-        }
-        return -1;
+    public void setSpans(int index, int spans) {
+        fields[FIELD_COUNT * index + 1] = packTableField(getTableId(index), spans);
+        lastEncoding = null;
     }
 
+    private static long packTableField(int tableId, int spans) {
+        return (long) spans << Integer.SIZE | tableId;
+    }
+
+    /** Copies the element at index to target, and returns that. */
+    public KeyInterval readKey(int index, KeyInterval target) {
+        target.setKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
+        target.spans = getSpans(index);
+        return target;
+    }
+
+    /** Returns a copy of each element. */
+    public List<KeyInterval> listKeys() {
+        List<KeyInterval> keys = new ArrayList<>(keyCount);
+        for (int index = 0; index < keyCount; index++) {
+            keys.add(readKey(index, new KeyInterval()));
+        }
+        return keys;
+    }
+
+    public boolean containsKey(KeyView key) {
+        for (int index = 0; index < keyCount; index++) {
+            if (containsKeyAt(index, key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Ignores the spans. */
     public boolean hasSameKeys(RowKeys other) {
-        return Arrays.equals(fields, 0, FIELD_COUNT * keyCount, other.fields, 0, FIELD_COUNT * other.keyCount);
+        return keyCount == other.keyCount && IntStream.range(0, keyCount).allMatch(index -> hasSameKeyAt(index, other));
+    }
+
+    /** Ignores the spans. other can be shorter. */
+    public boolean hasSameKeyAt(int index, RowKeys other) {
+        return hasSameTableAt(index, other)
+                && getFirstKey(index) == other.getFirstKey(index)
+                && getSecondKey(index) == other.getSecondKey(index);
+    }
+
+    /** Returns whether other has an element at index, with the same partition and table. */
+    public boolean hasSameTableAt(int index, RowKeys other) {
+        return index < other.keyCount
+                && getPartitionHash(index) == other.getPartitionHash(index)
+                && getTableId(index) == other.getTableId(index);
     }
 
     public RowKeys copyKeys() {
@@ -63,14 +117,17 @@ public final class RowKeys {
         return copy;
     }
 
-    boolean hasKeyAt(int index, long partitionHash, int tableId, long firstKey, long secondKey) {
-        return getPartitionHash(index) == partitionHash
-                && getTableId(index) == tableId
-                && getFirstKey(index) == firstKey
-                && getSecondKey(index) == secondKey;
+    boolean isInTableAt(int index, KeyView key) {
+        return getPartitionHash(index) == key.partitionHash && getTableId(index) == key.tableId;
     }
 
-    void addKeys(RowKeys keys) {
+    boolean containsKeyAt(int index, KeyView key) {
+        return isInTableAt(index, key)
+                && KeySpans.containsValue(getFirstKey(index), KeySpans.getFirstSpan(getSpans(index)), key.firstKey)
+                && KeySpans.containsValue(getSecondKey(index), KeySpans.getSecondSpan(getSpans(index)), key.secondKey);
+    }
+
+    public void addKeys(RowKeys keys) {
         int offset = FIELD_COUNT * keyCount;
         int length = FIELD_COUNT * keys.keyCount;
         if (offset + length > fields.length) {
@@ -88,12 +145,12 @@ public final class RowKeys {
         return fields[FIELD_COUNT * keyCount - 1] + (lastEncoding == null ? 0 : lastEncoding.length);
     }
 
-    RowKey getKey(int index) {
-        return new RowKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
+    boolean isSingleKey(int index) {
+        return getSpans(index) == KeySpans.NONE;
     }
 
-    int hashKey(int index) {
-        return RowKey.hashKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
+    int getSpans(int index) {
+        return (int) (fields[FIELD_COUNT * index + 1] >>> Integer.SIZE);
     }
 
     public long getPartitionHash(int index) {

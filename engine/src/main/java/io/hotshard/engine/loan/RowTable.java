@@ -1,6 +1,7 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.engine.key.RowKey;
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,10 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A hash table of {@link TrackedRow}s by key. The rows are its nodes, and are pooled, so it allocates only to resize. */
+/**
+ * A hash table of {@link TrackedRow}s by key. The rows are its nodes, and are pooled, so it allocates only to resize. All
+ * intervals of one table in one partition share a bucket.
+ */
 final class RowTable<R extends TrackedRow> {
     private static final int MIN_BUCKET_COUNT = 64;
     private static final int PARTITION_TAG_COUNT = 1024;
@@ -36,39 +40,50 @@ final class RowTable<R extends TrackedRow> {
     }
 
     @Nullable
-    R findRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return mayContainPartition(partitionHash) ? searchBucket(partitionHash, tableId, firstKey, secondKey) : null;
+    R findRow(KeyView key) {
+        return mayContainPartition(key.partitionHash) ? searchBucket(key) : null;
     }
 
     @SuppressWarnings("unchecked")
-    private @Nullable R searchBucket(long partitionHash, int tableId, long firstKey, long secondKey) {
-        TrackedRow row = buckets[getBucket(RowKey.hashKey(partitionHash, tableId, firstKey, secondKey))];
-        while (row != null && !row.hasKey(partitionHash, tableId, firstKey, secondKey)) {
+    private @Nullable R searchBucket(KeyView key) {
+        TrackedRow row = buckets[getBucket(key.hashKey())];
+        while (row != null && !(row.hasKey(key) && row.isSingleKey())) {
             row = row.nextInBucket;
         }
         return (R) row;
     }
 
+    /** Starts an iteration over the intervals in the table and partition of key. */
     @Nullable
-    R findRow(RowKeys keys, int index) {
-        return findRow(
-                keys.getPartitionHash(index),
-                keys.getTableId(index),
-                keys.getFirstKey(index),
-                keys.getSecondKey(index));
+    R findFirstInterval(KeyView key) {
+        return mayContainPartition(key.partitionHash)
+                ? searchIntervals(buckets[getBucket(key.hashTable())], key)
+                : null;
     }
 
-    /** The key must be absent. The row's other fields are as they were at its last {@link #removeRow}. */
-    R addRow(RowKeys keys, int index) {
+    /** No row may have been added or removed since interval was found. */
+    @Nullable
+    R findNextInterval(R interval) {
+        return searchIntervals(interval.nextInBucket, interval);
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable R searchIntervals(@Nullable TrackedRow firstRow, KeyView key) {
+        TrackedRow row = firstRow;
+        while (row != null && (row.isSingleKey() || !row.isInTableOf(key))) {
+            row = row.nextInBucket;
+        }
+        return (R) row;
+    }
+
+    /** A single key must be absent. The row's other fields are as they were at its last {@link #removeRow}. */
+    R addRow(KeyInterval key) {
         if (4 * rowCount == buckets.length) {
             resizeTable(2 * buckets.length);
         }
         R row = spareRows.isEmpty() ? rowFactory.get() : spareRows.pop();
-        row.partitionHash = keys.getPartitionHash(index);
-        row.tableId = keys.getTableId(index);
-        row.firstKey = keys.getFirstKey(index);
-        row.secondKey = keys.getSecondKey(index);
-        row.keyHash = RowKey.hashKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
+        row.setInterval(key, key.spans);
+        row.keyHash = key.isSingleKey() ? key.hashKey() : key.hashTable();
         linkRow(row);
         rowCount++;
         rowCountsByPartitionTag[getPartitionTag(row.partitionHash)]++;

@@ -20,6 +20,12 @@ public abstract class RowWaiter {
     Reservation reservation;
 
     int keyChangeCount;
+    int excludedKeyCount;
+
+    /** Returns how often the parked call has borrowed an interval that excluded the key which it then needed. */
+    public final int getExcludedKeyCount() {
+        return excludedKeyCount;
+    }
 
     /** Returns how often the parked call has borrowed a row, and then needed another one instead. */
     public final int getKeyChangeCount() {

@@ -1,16 +1,14 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.engine.key.KeyInterval;
+import io.hotshard.engine.key.KeyView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lendable row that is in use or in demand, with the claims of this shard's parked calls on it. Any number of calls
+ * A lendable row or an interval that is in use or in demand, with the claims of this shard's parked calls on it. Any number of calls
  * share a present row, since they execute one at a time. A {@link RowTable} reuses the object for other keys.
  */
-abstract class TrackedRow {
-    long partitionHash;
-    int tableId;
-    long firstKey;
-    long secondKey;
+abstract class TrackedRow extends KeyInterval {
     int keyHash;
 
     /** The index in the acquire that requested the row, and so in its loan. */
@@ -38,11 +36,9 @@ abstract class TrackedRow {
     /** Returns the shard from which the row will arrive. It must not be present. */
     abstract int getAwaitedShardId();
 
-    final boolean hasKey(long otherPartitionHash, int otherTableId, long otherFirstKey, long otherSecondKey) {
-        return partitionHash == otherPartitionHash
-                && tableId == otherTableId
-                && firstKey == otherFirstKey
-                && secondKey == otherSecondKey;
+    /** Returns whether a call that accesses key uses this row. */
+    boolean providesKey(KeyView key) {
+        return isSingleKey() && hasKey(key);
     }
 
     /** Returns whether this shard's calls can use the row now. */
@@ -123,6 +119,19 @@ abstract class TrackedRow {
             claim.next.previous = claim.previous;
         }
         countClaim(claim, -1);
+    }
+
+    /** Neither row may be present. The calls' lists keep their nodes, so an iteration over one can continue. */
+    final void moveClaimsTo(TrackedRow target) {
+        if (isPresent || target.isPresent) {
+            throw new IllegalStateException(
+                    "cannot move claims from key=" + getKey() + " to key=" + target.getKey() + " while one is present");
+        }
+        for (RowClaim claim = firstClaim; claim != null; claim = firstClaim) {
+            removeClaim(claim);
+            claim.row = target;
+            target.addClaim(claim);
+        }
     }
 
     private void countClaim(RowClaim claim, int increment) {

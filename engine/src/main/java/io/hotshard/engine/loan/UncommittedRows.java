@@ -8,6 +8,11 @@ final class UncommittedRows {
     private static final int INITIAL_CAPACITY = 256;
     private static final int BUCKETS_PER_ENTRY = 2;
 
+    /** An entry has its change type in place of its hash's three highest bits. */
+    private static final int HASH_BITS = 29;
+
+    private static final int HASH_MASK = (1 << HASH_BITS) - 1;
+
     // An entry's index in these three is its number modulo their length.
     private int[] keyHashes = new int[INITIAL_CAPACITY];
     private long[] changeIds = new long[INITIAL_CAPACITY];
@@ -17,27 +22,25 @@ final class UncommittedRows {
     private long firstEntryNumber = 1;
     private long nextEntryNumber = 1;
 
-    /** changeId is the shard's ID counter, and never decreases. */
-    void addRow(int keyHash, long changeId, long committedId) {
+    /** changeType is 1, 2 or 4. changeId is the shard's ID counter. */
+    void addRow(int keyHash, int changeType, long changeId, long committedId) {
         if (isFull()) {
             removeCommittedRows(committedId);
             if (isFull()) {
                 doubleCapacity();
             }
         }
-        appendEntry(keyHash, changeId);
+        appendEntry(changeType << HASH_BITS | (keyHash & HASH_MASK), changeId);
     }
 
-    /** Returns whether a row of rowMask, or one with the same hash, has a changeId of at least committedId. */
-    boolean containsAny(RowKeys keys, long rowMask, long committedId) {
+    /** Returns whether keyHash has been added with one of changeTypes and a changeId of at least committedId. */
+    boolean containsRow(int keyHash, int changeTypes, long committedId) {
         removeCommittedRows(committedId);
-        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            int keyHash = keys.hashKey(Long.numberOfTrailingZeros(mask));
-            long number = newestEntryNumbers[getBucket(keyHash)];
-            for (; number >= firstEntryNumber; number = olderEntryNumbers[getIndex(number)]) {
-                if (keyHashes[getIndex(number)] == keyHash) {
-                    return true;
-                }
+        long number = newestEntryNumbers[getBucket(keyHash)];
+        for (; number >= firstEntryNumber; number = olderEntryNumbers[getIndex(number)]) {
+            int entry = keyHashes[getIndex(number)];
+            if (((entry ^ keyHash) & HASH_MASK) == 0 && (entry >>> HASH_BITS & changeTypes) != 0) {
+                return true;
             }
         }
         return false;
@@ -47,7 +50,10 @@ final class UncommittedRows {
         int index = getIndex(nextEntryNumber);
         keyHashes[index] = keyHash;
         changeIds[index] = changeId;
-        olderEntryNumbers[index] = newestEntryNumbers[getBucket(keyHash)];
+        long olderNumber = newestEntryNumbers[getBucket(keyHash)];
+        // A busy table's hash is added for each of its rows, and must not lengthen the searches of its bucket.
+        boolean isReplaced = keyHashes[getIndex(olderNumber)] == keyHash && olderNumber >= firstEntryNumber;
+        olderEntryNumbers[index] = isReplaced ? olderEntryNumbers[getIndex(olderNumber)] : olderNumber;
         newestEntryNumbers[getBucket(keyHash)] = nextEntryNumber++;
     }
 

@@ -2,6 +2,7 @@ package io.hotshard.engine.transaction;
 
 import io.hotshard.api.Limits;
 import io.hotshard.api.Table;
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
@@ -13,6 +14,9 @@ public final class LendableAccesses {
     private final Loans loans;
     private final AccessSet accessSet;
     private final RowKeys keys = new RowKeys(Limits.MAX_LENDABLE_ROWS);
+    /** A lent interval in the range of a scan, or none. */
+    private final RowKeys scannedIntervals = new RowKeys(1);
+
     private long lastPartitionHash;
     private boolean isLastPartitionOwned;
     private int accessCount;
@@ -36,6 +40,7 @@ public final class LendableAccesses {
         loans.limitUnloggedBytes();
         accessCount = 0;
         scannedKeyCount = 0;
+        scannedIntervals.clear();
         hasMissingRows = false;
     }
 
@@ -47,18 +52,6 @@ public final class LendableAccesses {
     /** Returns whether there are touched rows, and one other shard owns them all. */
     public boolean hasSoleRemoteOwner() {
         return !isEmpty() && loans.findSoleOwnerShardId(getKeys()) != Frames.NO_SHARD;
-    }
-
-    /** Returns whether value is the partition ID or a key of a borrowed row. */
-    public boolean hasBorrowedKeyWith(long value) {
-        for (int index = 0; index < accessSet.getAccessCount(); index++) {
-            RowAccess access = accessSet.getAccess(index);
-            if (access.borrowedRow != null
-                    && (access.secondKey == value || access.firstKey == value || access.partitionId == value)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns false only if every borrowed row can grow. */
@@ -75,9 +68,7 @@ public final class LendableAccesses {
     public boolean hasMissingRowOutside(RowKeys expectedKeys) {
         for (int index = 0; index < accessSet.getAccessCount(); index++) {
             RowAccess access = accessSet.getAccess(index);
-            if (access.isMissing
-                    && expectedKeys.findKey(access.partitionHash, access.tableId, access.firstKey, access.secondKey)
-                            < 0) {
+            if (access.isMissing && !expectedKeys.containsKey(access)) {
                 return true;
             }
         }
@@ -105,9 +96,12 @@ public final class LendableAccesses {
     void accessRange(Table<?> table, long partitionId, RowKey firstKey, RowKey lastKey) {
         if (loans.isTableContended(firstKey)) {
             addScannedKey(table, partitionId, firstKey.getTableStart());
-            RowKey lentKey = loans.findLastLentKey(firstKey, lastKey);
-            if (lentKey != null) {
-                addScannedKey(table, partitionId, lentKey);
+            KeyInterval lentKey = loans.findLastLentKey(firstKey, lastKey);
+            if (lentKey != null && lentKey.isSingleKey()) {
+                addScannedKey(table, partitionId, lentKey.getKey());
+            } else if (lentKey != null && scannedIntervals.getKeyCount() == 0) {
+                scannedIntervals.addInterval(lentKey);
+                hasMissingRows = true;
             }
         }
     }
@@ -128,11 +122,9 @@ public final class LendableAccesses {
             lastPartitionHash = partitionHash;
         }
         if (isLastPartitionOwned) {
-            access.isMissing =
-                    !loans.tryAccessOwnedRow(partitionHash, access.tableId, access.firstKey, access.secondKey);
+            access.isMissing = !loans.tryAccessOwnedRow(access);
         } else {
-            access.borrowedRow =
-                    loans.findBorrowedRow(partitionHash, access.tableId, access.firstKey, access.secondKey);
+            access.borrowedRow = loans.findBorrowedRow(access);
             access.isMissing = access.borrowedRow == null;
         }
         access.isTracked = true;
@@ -150,6 +142,7 @@ public final class LendableAccesses {
                 keys.addKey(access.partitionHash, access.tableId, access.firstKey, access.secondKey);
             }
         }
+        keys.addKeys(scannedIntervals);
         return keys;
     }
 }

@@ -69,6 +69,9 @@ public final class Transaction extends AbstractTransactionContext {
             rowCache.clear();
         }
         call = newCall;
+        if (!newCall.keepsTransactionId) {
+            newCall.transactionId = 0;
+        }
         homeHash = newCall.partitionHash;
         readOnly = newCall.function.isReadOnly();
         bulk = newCall.function.isBulk();
@@ -365,9 +368,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     /** A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS. */
     private RowAccess trackRow(RowAccess access) {
-        return bulk && loans.tryAccessOwnedRow(access.partitionHash, access.tableId, access.firstKey, access.secondKey)
-                ? access
-                : lendableAccesses.trackRow(access);
+        return bulk && loans.tryAccessOwnedRow(access) ? access : lendableAccesses.trackRow(access);
     }
 
     private @Nullable RowAccess findAccess(Table<?> table, long partitionId, long firstKey, long secondKey) {
@@ -408,7 +409,7 @@ public final class Transaction extends AbstractTransactionContext {
                     ? null
                     : valueReader.wrap(values.getArray(), access.offset, access.length);
         } else if (access.borrowedRow != null) {
-            return access.borrowedRow.readValue(valueReader);
+            return access.borrowedRow.readValue(access, valueReader);
         }
         return access.isMissing
                 ? null

@@ -31,7 +31,7 @@ public final class WriteApplier {
 
     private void applyWrite(RowAccess write, byte[] values) {
         if (write.borrowedRow != null) {
-            write.borrowedRow.writeValue(values, write.offset, getValueLength(write));
+            write.borrowedRow.writeValue(write, values, write.offset, getValueLength(write));
         } else if (write.type == RowAccess.PUT) {
             effects.putRow(write, values);
         } else {
@@ -54,7 +54,8 @@ public final class WriteApplier {
         for (int index = 0; index < accessSet.getAccessCount(); index++) {
             RowAccess write = accessSet.getAccess(index);
             if (write.isWritten() && write.borrowedRow != null && !write.borrowedRow.canGrow()) {
-                growthBytes += getRowBytes(getValueLength(write)) - getRowBytes(write.borrowedRow.getValueLength());
+                growthBytes +=
+                        getRowBytes(getValueLength(write)) - getRowBytes(write.borrowedRow.getValueLength(write));
                 fullShardId = write.borrowedRow.getOwnerShardId();
             }
         }

@@ -22,6 +22,10 @@ final class KeyScan extends RowScan {
         keyVisitor = NO_VISITOR;
     }
 
+    /** Most scans of keys end at their first row. */
+    @Override
+    void prefetchBlock(long subtree, int usedBytes) {}
+
     @Override
     boolean visitRow(int tableId, long firstKey, long secondKey, long cell) {
         return tableId == scannedTableId && keyVisitor.visitKey(firstKey, secondKey);

@@ -88,7 +88,7 @@ sealed class RowScan permits KeyScan, RunScan {
     private boolean scanSubtree(long subtree, boolean isBounded) {
         if (Subtree.isLeaf(subtree)) {
             int offset = isBounded ? Leaf.findRow(subtree, startKey) : 0;
-            prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(subtree), Leaf.getUsedBytes(subtree));
+            prefetchBlock(subtree, Leaf.getUsedBytes(subtree));
             return scanLeaf(subtree, offset < 0 ? ~offset : offset);
         }
         if (isBounded && !Subtree.coversKey(subtree, startKey)) {
@@ -101,8 +101,12 @@ sealed class RowScan permits KeyScan, RunScan {
         }
         boolean followsFirstSlot =
                 isBounded && Subtree.getPosition(subtree) == TrieKey.FIRST_KEY_POSITION && startKey.secondKey > 0;
-        prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(subtree), DensePage.getUsedBytes(subtree));
+        prefetchBlock(subtree, DensePage.getUsedBytes(subtree));
         return scanPage(subtree, followsFirstSlot ? firstDigit + 1 : firstDigit);
+    }
+
+    void prefetchBlock(long subtree, int usedBytes) {
+        prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(subtree), usedBytes);
     }
 
     private boolean scanNode(long node, int firstDigit, boolean isBounded) {
