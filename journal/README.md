@@ -24,6 +24,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Waiting for witnesses, and nodes that never return](design/destroyed-nodes.md)
 - [Early grants](design/early-grants.md)
 - [The executor and its batches](design/engine.md)
+- [Only a command lowers an expiry floor of a1e7bf5d](design/expiry-floor-reset.md)
 - [Checking the guarantees on real machines](design/fault-check.md)
 - [Recovering from a full disk](design/full-disk.md)
 - [Stopping a runaway function](design/function-guard.md)
@@ -31,6 +32,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A hold ends in one transaction](design/hold-expiry.md)
 - [Batches over HTTP](design/http-batches.md)
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
+- [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [Loans](design/loans.md)
 - [The log's files](design/log.md)
@@ -43,6 +45,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Partial reachability and connections](design/reachability.md)
 - [Relays](design/relays.md)
 - [Replication: Raft when directories and processes can come back](design/replication.md)
+- [Outcomes of refusals, and the cancellation of requests](design/request-cancellation.md)
 - [Request results](design/request-results.md)
 - [The row store](design/row-store.md)
 - [One command for a run on many machines](design/scenarios.md)

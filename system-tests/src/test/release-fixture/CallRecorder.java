@@ -62,7 +62,7 @@ abstract class CallRecorder {
 
     /** Takes a backup, kills the idle nodes and archives both. The release then continues with laterCalls, if any. */
     final void archiveIdleCluster(Path archive, LaterCalls laterCalls) throws Exception {
-        cluster.writeBackup(cluster.directory.resolve("backup"));
+        cluster.runBackupCommand("backup", cluster.directory.resolve("backup"));
         cluster.killNodes();
         Files.deleteIfExists(archive);
         Fixture.runTool("jar", "--create", "--no-manifest", "--file", archive, "-C", cluster.directory, ".");

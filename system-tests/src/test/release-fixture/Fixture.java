@@ -52,7 +52,7 @@ abstract class Fixture extends CallRecorder {
 
         cluster.startNodes();
         if (!ReleaseCluster.IS_FIRST_RELEASE) {
-            cluster.writeBackup(copy.resolve("backup"));
+            cluster.runBackupCommand("backup", copy.resolve("backup"));
             runTool("jar", "--update", "--no-manifest", "--file", draft, "-C", copy, "backup");
         }
         Thread.sleep(SCHEDULED_DELAY_MS);

@@ -39,6 +39,12 @@ public record FixtureWriter(String launcher, int basePort, Path workDirectory, P
             writeVersionArchives();
             writeArchive("recovered", (cluster, archive) -> new RecoveredFixture(cluster).writeArchive(archive));
         }
+        if (ReleaseCluster.RELEASE.equals("b781a51f")) {
+            Path earlierArchive = outputDirectory.resolveSibling("a1e7bf5d/wrong-time-from-move.zip");
+            writeArchive(
+                    "lowered-floor",
+                    (cluster, archive) -> new WrongTimeFixture(cluster).writeLoweredArchive(earlierArchive, archive));
+        }
     }
 
     private void writeVersionArchives() throws Exception {

@@ -85,10 +85,10 @@ final class ReleaseCluster implements AutoCloseable {
         }
     }
 
-    void writeBackup(Path backupDirectory) throws Exception {
+    void runBackupCommand(String commandName, Path backupDirectory) throws Exception {
         runCommand(List.of(
                 launcher,
-                "backup",
+                commandName,
                 "--cluster=" + directory.resolve("cluster.json"),
                 "--directory=" + backupDirectory));
     }

@@ -62,6 +62,16 @@ final class WrongTimeFixture extends CallRecorder {
         archiveIdleCluster(archive, null);
     }
 
+    /** b781a51f restores earlierArchive, which {@link #writeMoveArchive} wrote, and lowers its floors automatically. */
+    void writeLoweredArchive(Path earlierArchive, Path archive) throws Exception {
+        Path earlier = Files.createTempDirectory(cluster.directory.getParent(), "earlier");
+        Fixture.runTool("jar", "--extract", "--file", earlierArchive, "--dir", earlier);
+        expected.setAll((ObjectNode) ReleaseCluster.MAPPER.readTree(earlier.resolve("expected.json").toFile()));
+        cluster.startNodes();
+        cluster.runBackupCommand("restore", earlier.resolve("backup"));
+        archiveIdleCluster(archive, null);
+    }
+
     private ObjectNode depositOneCent(int fanId) throws IOException {
         return cluster.callFunction("depositFunds", "{'fanId': %d, 'amountCents': 1}", fanId);
     }

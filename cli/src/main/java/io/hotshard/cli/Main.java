@@ -45,6 +45,7 @@ public final class Main {
             AddNodeCommand.class,
             RemoveNodeCommand.class,
             RenewCertificatesCommand.class,
+            ResetExpiryFloorCommand.class,
             RecoverCommand.class);
 
     private Main() {}

@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.LeaderAccess;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.backup.BackupMessage;
@@ -328,6 +329,16 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     /** Stops executing calls for durationMs while replication continues, to rehearse a failover with a backlog. */
+    /** Returns false unless this replica leads and can take the command. onCommit never runs if it steps down first. */
+    public boolean resetFutureFloor(Runnable onCommit) {
+        LeaderAccess leader = engine.openLeaderAccess();
+        if (leader != null) {
+            leader.metadata().resetFutureFloor();
+            leader.afterCommit().accept(onCommit);
+        }
+        return leader != null;
+    }
+
     public void stallExecutor(long durationMs) {
         engine.stallExecutor(durationMs);
     }

@@ -11,6 +11,7 @@ import java.util.Map;
  * A shard executor's gauges, and its counters since the replica opened.
  *
  * @param borrowerShardIds the shards that hold rows of this one, or that a later leader would ask whether they do
+ * @param futureFloorMs an expiry floor that refuses new requests until an operator resets it, or 0
  * @param replyCounts replies by function name, then by result status or error code
  * @param latencies by function name
  * @param hotPartitions the partitions with the most calls in the last second
@@ -29,6 +30,7 @@ public record EngineStatistics(
         long refusedCallCount,
         long failedScheduledCallCount,
         FailingCalls failingScheduledCalls,
+        long futureFloorMs,
         long replyCount,
         Map<String, Map<String, Long>> replyCounts,
         Map<String, Latencies> latencies,

@@ -189,10 +189,15 @@ final class Leader {
         executor.flushWrites();
         return new LeaderAccess(
                 moves.getRestore(),
+                metadata,
                 ownership.getClaims(),
                 metadata.getIdOriginMs(),
                 clock.getMonotonicNs(),
                 pipeline::runAfterCommit);
+    }
+
+    long getFutureFloorMs() {
+        return metadata.getFutureFloorMs();
     }
 
     RangeStatus getRangeStatus() {

@@ -336,6 +336,7 @@ public final class ShardEngine implements StateMachine {
                 queue.getRefusedCallCount(),
                 callStatistics.getFailedScheduledCallCount(),
                 leader == null ? new FailingCalls(0, "") : leader.getFailingScheduledCalls(),
+                leader == null ? 0 : leader.getFutureFloorMs(),
                 pipelineStatistics.countReplies(),
                 callStatistics.getReplyCounts(),
                 callStatistics.getLatencies(),

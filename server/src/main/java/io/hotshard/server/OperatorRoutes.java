@@ -1,5 +1,9 @@
 package io.hotshard.server;
 
+import java.util.concurrent.TimeUnit;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
@@ -27,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** The HTTP routes through which operators watch and administer one node. */
 public final class OperatorRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorRoutes.class);
+    private static final long RESET_TIMEOUT_MS = 20_000;
 
     private final Node node;
     private final @Nullable Instant certificateExpiry;
@@ -62,6 +67,7 @@ public final class OperatorRoutes {
                 HttpMethod.POST, AdminPaths.CANCEL_FORCED_VERIFICATION, Access.ADMIN, this::cancelForcedVerification);
         router.addRoute(HttpMethod.POST, AdminPaths.ABANDON_REPLICA, Access.ADMIN, this::abandonReplica);
         router.addRoute(HttpMethod.POST, AdminPaths.ACCEPT_DATA_LOSS, Access.ADMIN, this::acceptDataLoss);
+        router.addRoute(HttpMethod.POST, AdminPaths.RESET_EXPIRY_FLOOR, Access.ADMIN, this::resetExpiryFloor);
         router.addRoute(HttpMethod.POST, AdminPaths.WAIVE_VOTERS, Access.ADMIN, this::waiveVoters);
         router.addRoute(HttpMethod.POST, AdminPaths.WAIVE_WITNESSES, Access.ADMIN, this::waiveWitnesses);
     }
@@ -129,6 +135,22 @@ public final class OperatorRoutes {
 
     private CompletionStage<ApiResponse> acceptDataLoss(ApiRequest request) {
         return runCommand(request, "accept data loss", ShardReplica::acceptDataLoss);
+    }
+
+    /** Answers once the reset has committed. */
+    private CompletionStage<ApiResponse> resetExpiryFloor(ApiRequest request) {
+        CompletableFuture<Boolean> isCommitted = new CompletableFuture<Boolean>().completeOnTimeout(false, RESET_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        Consumer<ShardReplica> command = replica -> {
+            if (!replica.resetFutureFloor(() -> isCommitted.complete(true))) {
+                isCommitted.complete(false);
+            }
+        };
+        return runCommand(request, "reset its expiry floor", command).thenCompose(response -> isCommitted.thenApply(committed -> {
+            if (!committed) {
+                throw new HotshardException(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, "the reset has not committed; repeat the command");
+            }
+            return response;
+        }));
     }
 
     private CompletionStage<ApiResponse> runCommand(

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.HOUR_MS;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster is restored from a backup of format 1 whose expiry floor is 8 hours ahead. Later its clocks step ahead. */
+/** A cluster is restored from a backup of format 1 whose expiry floor is 8 hours ahead. After a reset, its clocks step ahead. */
 final class LegacyFloorScenarioTest {
     private static final int RETENTION_MS = 30_000;
     private static final int CLOCK_PROPAGATION_MS = 1200;
@@ -39,6 +40,18 @@ final class LegacyFloorScenarioTest {
     @BeforeEach
     void restoreLegacyBackup() throws IOException {
         restoreBackup(takeBackup(), this::finishAsFormat1);
+        scenario.cluster.runFor(CLOCK_PROPAGATION_MS);
+        DirectCall refusedCall = sendNewCall(HOME);
+        String message = refusedCall.awaitError().message();
+        assertTrue(message.contains("hotshard reset-expiry-floor"), message);
+        for (SimulatedShard shard : scenario.cluster.getShards()) {
+            AtomicBoolean isCommitted = new AtomicBoolean();
+            shard.findLeader().deliverInput(replica -> assertTrue(replica.resetFutureFloor(() -> isCommitted.set(true))));
+            scenario.waitUntil(isCommitted::get);
+        }
+        scenario.cluster.restartAfterPowerLoss();
+        scenario.cluster.runFor(CLOCK_PROPAGATION_MS);
+        assertExpired(refusedCall, HOME);
         scenario.cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + CLOCK_PROPAGATION_MS);
     }
 
@@ -58,13 +71,13 @@ final class LegacyFloorScenarioTest {
         if (event.equals("move before step")) {
             shardId = moveHomeRange();
         }
-        // Its ID has the timestamp of the next one, which is refused.
         DirectCall unsentCall = createCall();
         calls.add(sendNewCall(shardId));
         calls.getLast().awaitResult();
 
         setMajorityOffsetMs(HOUR_MS);
-        assertExpired(unsentCall, shardId);
+        assertEquals(1, unsentCall.sendTo(scenario.getLeader(shardId)).awaitCount());
+        calls.add(unsentCall);
         if (event.equals("failover")) {
             scenario.crashLeader(HOME);
         } else if (event.equals("move during step")) {
@@ -76,7 +89,6 @@ final class LegacyFloorScenarioTest {
         scenario.cluster.restartAfterPowerLoss();
         scenario.cluster.runFor(CLOCK_PROPAGATION_MS);
         assertResultsAreRepeated(calls, shardId);
-        assertExpired(unsentCall, shardId);
         assertEquals(1, sendNewCall(shardId).awaitCount());
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.backup;
 
+import io.hotshard.cluster.backup.legacy.Format2Manifest;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
@@ -50,7 +51,10 @@ public record BackupManifest(
         try (FileSystem.OpenFile file = files.openFile(FILE_NAME)) {
             byte[] bytes = new byte[(int) Math.min(file.getSize(), MAX_BYTES)];
             file.read(0, ByteBuffer.wrap(bytes));
-            return Envelope.decodeValue(Codecs.getCodec(BackupManifest.class), bytes, "the backup's manifest");
+            String dataName = "the backup's manifest";
+            return Envelope.readVersion(bytes, dataName) <= Format2Manifest.VERSION
+                    ? Envelope.decodeValue(Codecs.getCodec(Format2Manifest.class), bytes, dataName).toManifest()
+                    : Envelope.decodeValue(Codecs.getCodec(BackupManifest.class), bytes, dataName);
         } catch (UnsupportedFormatException e) {
             throw e;
         } catch (MalformedDataException e) {

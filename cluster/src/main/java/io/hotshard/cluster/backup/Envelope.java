@@ -19,6 +19,7 @@ final class Envelope {
     private static final int VERSION = 3;
 
     private static final int FIRST_VERSION = 1;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private Envelope() {}
 
@@ -32,12 +33,19 @@ final class Envelope {
     }
 
     static <T> T decodeValue(Codec<T> codec, byte[] bytes, String dataName) {
+        readVersion(bytes, dataName);
+        return codec.decode(new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
+    }
+
+    /** Throws unless the checksum matches and the version is supported. */
+    static int readVersion(byte[] bytes, String dataName) {
         ByteReader reader = new ByteReader(bytes);
-        if (bytes.length < 2 * Integer.BYTES || reader.readInt() != computeChecksum(bytes, bytes.length)) {
+        if (bytes.length < HEADER_BYTES || reader.readInt() != computeChecksum(bytes, bytes.length)) {
             throw new MalformedDataException("checksum mismatch in " + dataName + " of sizeBytes=" + bytes.length);
         }
-        UnsupportedFormatException.checkVersion(dataName, reader.readInt(), FIRST_VERSION, VERSION);
-        return codec.decode(reader);
+        int version = reader.readInt();
+        UnsupportedFormatException.checkVersion(dataName, version, FIRST_VERSION, VERSION);
+        return version;
     }
 
     private static int computeChecksum(byte[] bytes, int length) {

@@ -46,7 +46,7 @@ final class DecoderFuzzTest {
     private static final ShardRange RANGE = new ShardRange(-5, 5, 1);
 
     static List<LinkMessage> createLinkMessages() {
-        TimeBounds bounds = new TimeBounds(2, 3, new TimestampSet(List.of(new TimestampSet.Interval(1, 2))), 4);
+        TimeBounds bounds = new TimeBounds(2, 3, new TimestampSet(List.of(new TimestampSet.Interval(1, 2))));
         RowKeys keys = new RowKeys(2);
         keys.addKey(7, 1, -2, 3);
         keys.addKey(7, 2, 0, 0);

@@ -1,5 +1,8 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.legacy.Schema3Bounds;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
@@ -9,21 +12,15 @@ import java.util.List;
 /**
  * The {@link TimeBounds} of ranges that have arrived from another shard or a backup, until the shard's own time and
  * floor imply them. Each applies only to its range, so wrong clocks elsewhere do not affect the other partitions.
- * While the shard's own legacy floor is above its floor, an entry for all hashes applies that too.
  */
 final class InheritedBounds {
     private static final int MAX_ENTRY_COUNT = 64;
-    private static final ShardRange ALL_HASHES = new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, Frames.NO_SHARD);
 
     record Entry(ShardRange range, TimeBounds bounds) {
         Entry mergeWith(Entry other) {
             long firstHash = Math.min(range.firstHash(), other.range.firstHash());
             long lastHash = Math.max(range.lastHash(), other.range.lastHash());
             return new Entry(new ShardRange(firstHash, lastHash, range.shardId()), bounds.mergeWith(other.bounds));
-        }
-
-        boolean containsAllHashes() {
-            return range.firstHash() == Long.MIN_VALUE && range.lastHash() == Long.MAX_VALUE;
         }
     }
 
@@ -33,16 +30,23 @@ final class InheritedBounds {
     private final RequestExpiry expiry;
     private final List<Entry> entries;
     private boolean hasChanges;
+    private boolean hasSchema3Row;
 
     InheritedBounds(RowStore rows, ShardTime time, RequestExpiry expiry) {
         this.time = time;
         this.expiry = expiry;
         this.entries = new ArrayList<>(readEntries(rows));
+        this.hasSchema3Row = !readSchema3Entries(rows).isEmpty();
     }
 
     static List<Entry> readEntries(RowStore rows) {
         Stored stored = MetadataRows.readRecord(rows, MetadataRows.INHERITED_BOUNDS_KEY, Stored.class);
-        return stored == null ? List.of() : stored.entries();
+        return stored == null ? readSchema3Entries(rows) : stored.entries();
+    }
+
+    private static List<Entry> readSchema3Entries(RowStore rows) {
+        ByteReader reader = MetadataRows.readRow(rows, MetadataRows.SCHEMA_3_BOUNDS_KEY, new ByteWriter());
+        return reader == null ? List.of() : Schema3Bounds.readEntries(reader, Entry::new);
     }
 
     void addBounds(ShardRange range, TimeBounds bounds) {
@@ -83,57 +87,46 @@ final class InheritedBounds {
             if (bounds.expiredTimestamps().containsTimestamp(timestampMs)) {
                 return true;
             }
-            long floorMs = Math.max(bounds.expiryFloorMs(), expiry.computeConfirmedFloorMs(bounds.legacyFloorMs()));
-            if (timestampMs < floorMs) {
-                TimestampSet expired = RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, floorMs);
-                replaceBounds(
-                        index,
-                        new TimeBounds(bounds.timeMs(), bounds.expiryFloorMs(), expired, bounds.legacyFloorMs()));
+            if (timestampMs < bounds.expiryFloorMs()) {
+                TimestampSet expired = RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, bounds.expiryFloorMs());
+                replaceBounds(index, bounds.withExpiredTimestamps(expired));
                 return true;
             }
         }
         return false;
     }
 
-    boolean isBelowLegacyFloor(long partitionHash, long timestampMs) {
+    /** Returns the highest time below which an entry expires all timestamps, wherever its floor is. */
+    long getFirstUnexpiredMs() {
+        return entries.stream()
+                .mapToLong(entry -> entry.bounds().expiredTimestamps().findFirstGapMs())
+                .max()
+                .orElse(0);
+    }
+
+    /** Does for each entry what {@link RequestExpiry#resetFloor} does for the shard. */
+    void resetFloors(long startMs) {
         for (int index = 0; index < entries.size(); index++) {
-            Entry entry = entries.get(index);
-            if (entry.range().containsHash(partitionHash)
-                    && timestampMs < entry.bounds().legacyFloorMs()) {
-                return true;
-            }
+            TimeBounds bounds = entries.get(index).bounds();
+            TimestampSet expired = bounds.expiredTimestamps();
+            replaceBounds(index, bounds.withExpiredTimestamps(expired.withoutInterval(startMs, expired.findFirstGapMs())));
         }
-        return false;
     }
 
-    /**
-     * Drops the times and floors that are wrong by this shard's clocks, and the entries that its own values imply. Raises
-     * each floor toward its legacy floor.
-     */
+    /** Drops the times and floors that are wrong by this shard's clocks, and the entries that its own values imply. */
     void updateEntries() {
-        if (expiry.getLegacyFloorMs() > expiry.getFloorMs() && !hasOwnLegacyFloor()) {
-            entries.addFirst(new Entry(
-                    ALL_HASHES,
-                    new TimeBounds(0, RequestExpiry.NO_FLOOR, TimestampSet.EMPTY, expiry.getLegacyFloorMs())));
-            hasChanges = true;
-        }
         for (int index = entries.size() - 1; index >= 0; index--) {
             TimeBounds bounds = entries.get(index).bounds();
             long timeMs = time.isWrongTime(bounds.timeMs()) ? 0 : bounds.timeMs();
             long floorMs = time.isWrongFloor(bounds.expiryFloorMs()) ? RequestExpiry.NO_FLOOR : bounds.expiryFloorMs();
-            floorMs = Math.max(floorMs, computeLoggedFloorMs(bounds.legacyFloorMs()));
-            long impliedLegacyFloorMs = entries.get(index).containsAllHashes()
-                    ? expiry.getFloorMs()
-                    : Math.max(expiry.getFloorMs(), expiry.getLegacyFloorMs());
             TimestampSet expired = bounds.expiredTimestamps();
             if (timeMs <= time.getTimeMs()
-                    && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()
-                    && bounds.legacyFloorMs() <= impliedLegacyFloorMs) {
+                    && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()) {
                 expiry.addExpiredTimestamps(expired);
                 entries.remove(index);
                 hasChanges = true;
             } else if (timeMs != bounds.timeMs() || floorMs != bounds.expiryFloorMs()) {
-                replaceBounds(index, new TimeBounds(timeMs, floorMs, expired, bounds.legacyFloorMs()));
+                replaceBounds(index, new TimeBounds(timeMs, floorMs, expired));
             }
         }
     }
@@ -143,34 +136,16 @@ final class InheritedBounds {
     }
 
     void writeChanges(EffectWriter effects) {
+        if (hasChanges && hasSchema3Row) {
+            effects.deleteSystemRow(SystemTables.METADATA, MetadataRows.SCHEMA_3_BOUNDS_KEY, 0);
+            hasSchema3Row = false;
+        }
         if (hasChanges && entries.isEmpty()) {
             effects.deleteSystemRow(SystemTables.METADATA, MetadataRows.INHERITED_BOUNDS_KEY, 0);
         } else if (hasChanges) {
             MetadataRows.writeRecord(effects, MetadataRows.INHERITED_BOUNDS_KEY, Stored.class, new Stored(entries));
         }
         hasChanges = false;
-    }
-
-    private boolean hasOwnLegacyFloor() {
-        for (int index = 0; index < entries.size(); index++) {
-            Entry entry = entries.get(index);
-            if (entry.containsAllHashes() && entry.bounds().legacyFloorMs() >= expiry.getLegacyFloorMs()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /**
-     * Returns the confirmed part of legacyFloorMs, or NO_FLOOR if the shard's floor implies it. It is logged so that it
-     * outlasts a step back of the clocks, and rounded down so that it changes at most once per RESOLUTION_MS.
-     */
-    private long computeLoggedFloorMs(long legacyFloorMs) {
-        long floorMs = expiry.computeConfirmedFloorMs(legacyFloorMs);
-        if (floorMs < legacyFloorMs) {
-            floorMs -= floorMs % RequestExpiry.RESOLUTION_MS;
-        }
-        return floorMs > expiry.getFloorMs() ? floorMs : RequestExpiry.NO_FLOOR;
     }
 
     private void replaceBounds(int index, TimeBounds bounds) {

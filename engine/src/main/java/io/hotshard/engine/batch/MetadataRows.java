@@ -12,7 +12,8 @@ final class MetadataRows {
     static final long SCHEMA_VERSION_KEY = 1;
     static final long ID_ORIGIN_KEY = 2;
     static final long EXPIRY_KEY = 3;
-    static final long INHERITED_BOUNDS_KEY = 4;
+    static final long SCHEMA_3_BOUNDS_KEY = 4;
+    static final long INHERITED_BOUNDS_KEY = 5;
 
     private MetadataRows() {}
 

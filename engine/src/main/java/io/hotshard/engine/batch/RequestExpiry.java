@@ -23,9 +23,8 @@ final class RequestExpiry {
      *
      * @param usedTimestamps those of all IDs that have ever had a result on this shard
      * @param formerFloorMs the highest floor that was lowered, or NO_FLOOR
-     * @param legacyFloorMs the highest floor of data without a record of its timestamps, or NO_FLOOR
      */
-    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps, long formerFloorMs, long legacyFloorMs) {
+    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps, long formerFloorMs) {
         TimestampSet listExpiredTimestamps(long floorMs) {
             return expiredTimestamps.mergeWith(usedTimestamps.selectBefore(floorMs));
         }
@@ -37,7 +36,6 @@ final class RequestExpiry {
     private final long retentionMs;
     private long floorMs;
     private long formerFloorMs = NO_FLOOR;
-    private long legacyFloorMs = NO_FLOOR;
     private TimestampSet usedTimestamps = TimestampSet.EMPTY;
     private TimestampSet expiredTimestamps = TimestampSet.EMPTY;
     /** Whether the shard has batches of system schema 2 or earlier, and no estimate of their timestamps yet. */
@@ -73,7 +71,6 @@ final class RequestExpiry {
             usedTimestamps = stored.usedTimestamps();
             expiredTimestamps = stored.expiredTimestamps();
             formerFloorMs = stored.formerFloorMs();
-            legacyFloorMs = stored.legacyFloorMs();
         }
         needsEstimate = stored == null && !isNewShard;
         hasChanges = isNewShard;
@@ -83,11 +80,6 @@ final class RequestExpiry {
     static TimestampSet readExpiredTimestamps(RowStore rows, long floorMs) {
         Stored stored = MetadataRows.readRecord(rows, MetadataRows.EXPIRY_KEY, Stored.class);
         return stored == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : stored.listExpiredTimestamps(floorMs);
-    }
-
-    static long readLegacyFloorMs(RowStore rows) {
-        Stored stored = MetadataRows.readRecord(rows, MetadataRows.EXPIRY_KEY, Stored.class);
-        return stored == null ? NO_FLOOR : stored.legacyFloorMs();
     }
 
     /** Returns timestamps with the interval around timestampMs added, as far as that is below endMs. */
@@ -100,13 +92,9 @@ final class RequestExpiry {
         return floorMs;
     }
 
-    long getLegacyFloorMs() {
-        return legacyFloorMs;
-    }
-
-    /** Returns otherFloorMs, as far as the quorum's time confirms it. */
-    long computeConfirmedFloorMs(long otherFloorMs) {
-        return Math.min(otherFloorMs, time.getQuorumTimeMs() - retentionMs);
+    /** Returns the time below which all timestamps are expired, wherever the floor is. */
+    long getFirstUnexpiredMs() {
+        return expiredTimestamps.findFirstGapMs();
     }
 
     /** Returns a time above the timestamp of every ID that has had a result. */
@@ -116,20 +104,20 @@ final class RequestExpiry {
 
     /** Returns the timestamps that must stay expired, wherever the floor goes. */
     TimestampSet listExpiredTimestamps() {
-        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs, legacyFloorMs)
+        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs)
                 .listExpiredTimestamps(floorMs);
     }
 
-    /** Must follow the term's first quorum time. originMs is the shard's stored ID origin. */
-    void startTerm(long originMs, long monotonicMs) {
+    /** Must follow the term's first quorum time. */
+    void startTerm(long monotonicMs) {
         termOffsetMs = time.getQuorumTimeMs() - monotonicMs;
         minOffsetMs = termOffsetMs;
         termStartMs = monotonicMs;
         floorUpdatedMs = monotonicMs;
         if (needsEstimate) {
             needsEstimate = false;
-            usedTimestamps = usedTimestamps.mergeWith(estimateUsedTimestamps(floorMs, originMs));
-            recordLegacyFloor(floorMs);
+            usedTimestamps = usedTimestamps.withInterval(0, estimateUsedEndMs());
+            hasChanges = true;
         } else if (floorMs == NO_FLOOR) {
             // Either clock alone could be ahead, and would expire the IDs of clients whose clocks are correct.
             raiseFloor(Math.min(clusterCreationTimeMs, time.getQuorumTimeMs()) - retentionMs);
@@ -137,29 +125,23 @@ final class RequestExpiry {
     }
 
     /**
-     * Returns the timestamps that can have had results under system schema 2 or earlier, which has no record of them.
-     * They can be further ahead than an ID may be only if the clients' clocks were wrong too. The signs of that are a
-     * stored result with such a timestamp, and a cluster whose first floor was in the future.
-     *
-     * @param originMs the creation time of the cluster that had oldFloorMs
+     * Returns a time above the timestamps that can have had results under system schema 2 or earlier, which has no record of
+     * them. A floor in the future counts too, since the present clocks can be the wrong ones.
      */
-    TimestampSet estimateUsedTimestamps(long oldFloorMs, long originMs) {
-        long nowMs = time.getQuorumTimeMs();
-        long firstFloorMs = originMs - retentionMs;
-        // A floor that has never advanced has deleted no result.
-        long endMs = oldFloorMs == firstFloorMs ? nowMs : nowMs + ShardMetadata.MAX_ID_LEAD_MS;
-        long storedEndMs = results.getMaxTimestampMs() + 1;
-        long futureEndMs = firstFloorMs > nowMs ? Math.max(oldFloorMs, storedEndMs) : storedEndMs;
-        return TimestampSet.EMPTY.withInterval(0, endMs).withInterval(Math.max(nowMs, firstFloorMs), futureEndMs);
+    private long estimateUsedEndMs() {
+        long admissibleEndMs = time.getQuorumTimeMs() + ShardMetadata.MAX_ID_LEAD_MS;
+        return Math.max(admissibleEndMs, Math.max(floorMs, results.getMaxTimestampMs() + 1));
     }
 
-    /**
-     * Below oldFloorMs, {@link InheritedBounds} expires IDs without a speed limit, and deletes no result. If the clocks were
-     * behind when the timestamps were estimated, their correction thus expires those that the estimate has missed.
-     */
-    void recordLegacyFloor(long oldFloorMs) {
-        legacyFloorMs = Math.max(legacyFloorMs, oldFloorMs);
-        hasChanges = true;
+    /** Makes the timestamps from startMs up to {@link #getFirstUnexpiredMs} unused. */
+    void resetFloor(long startMs) {
+        long endMs = getFirstUnexpiredMs();
+        if (startMs < endMs) {
+            usedTimestamps = usedTimestamps.withoutInterval(startMs, endMs);
+            expiredTimestamps = expiredTimestamps.withoutInterval(startMs, endMs);
+            formerFloorMs = NO_FLOOR;
+            hasChanges = true;
+        }
     }
 
     /** Must follow each reading of the quorum's time. */
@@ -199,7 +181,7 @@ final class RequestExpiry {
 
     /** Raises the floor to minFloorMs, as far as the quorum's time confirms that. */
     void raiseFloor(long minFloorMs) {
-        floorMs = Math.max(floorMs, computeConfirmedFloorMs(minFloorMs));
+        floorMs = Math.max(floorMs, Math.min(minFloorMs, time.getQuorumTimeMs() - retentionMs));
     }
 
     /**
@@ -240,7 +222,7 @@ final class RequestExpiry {
     void writeChanges(EffectWriter effects) {
         if (hasChanges()) {
             hasChanges = false;
-            Stored stored = new Stored(usedTimestamps, expiredTimestamps, formerFloorMs, legacyFloorMs);
+            Stored stored = new Stored(usedTimestamps, expiredTimestamps, formerFloorMs);
             MetadataRows.writeRecord(effects, MetadataRows.EXPIRY_KEY, Stored.class, stored);
         }
     }

@@ -29,7 +29,6 @@ public final class ShardMetadata {
     private final RequestExpiry expiry;
     private final InheritedBounds inheritedBounds;
     private final IdCounter ids;
-    private final long storedOriginMs;
     private long catalogVersion;
     private long loggedTimeMs;
     private long loggedFloorMs;
@@ -49,7 +48,6 @@ public final class ShardMetadata {
         boolean isNewShard = MetadataRows.readRow(rows, MetadataRows.COUNTERS_KEY, encoded) == null;
         loggedTimeMs = stored.timeMs();
         loggedFloorMs = stored.expiryFloorMs();
-        storedOriginMs = stored.idOriginMs();
         catalogVersion = readCatalogVersion(rows, encoded);
         time = new ShardTime(loggedTimeMs, maxClockTimeMs);
         expiry = new RequestExpiry(rows, results, time, loggedFloorMs, isNewShard, clusterCreationTimeMs, retentionMs);
@@ -89,8 +87,7 @@ public final class ShardMetadata {
     public static TimeBounds readTimeBounds(RowStore rows) {
         ShardCounters counters = readCounters(rows, 0);
         TimestampSet expired = RequestExpiry.readExpiredTimestamps(rows, counters.expiryFloorMs());
-        TimeBounds ownBounds = new TimeBounds(counters.timeMs(), counters.expiryFloorMs(), expired)
-                .withLegacyFloor(RequestExpiry.readLegacyFloorMs(rows));
+        TimeBounds ownBounds = new TimeBounds(counters.timeMs(), counters.expiryFloorMs(), expired);
         return InheritedBounds.readEntries(rows).stream()
                 .map(InheritedBounds.Entry::bounds)
                 .reduce(ownBounds, TimeBounds::mergeWith);
@@ -140,7 +137,7 @@ public final class ShardMetadata {
             ids.skipIds(quorumTimeMs);
 
             termStartId = ids.getLastId();
-            expiry.startTerm(storedOriginMs, monotonicMs);
+            expiry.startTerm(monotonicMs);
             if (followsRecovery) {
                 expiry.raiseFloor(Long.MAX_VALUE);
                 loggingRequired = true;
@@ -185,9 +182,23 @@ public final class ShardMetadata {
         return true;
     }
 
-    /** Returns whether a stored result takes precedence over {@link #observeExpiry}, since a legacy floor deletes none. */
-    public boolean isResultRetainedBelowLegacyFloor(long partitionHash, long timestampMs) {
-        return inheritedBounds.isBelowLegacyFloor(partitionHash, timestampMs) && !expiry.isExpired(timestampMs);
+    /**
+     * Returns a floor that expires every admissible request ID in some partition, or 0. Such a floor has no record of the
+     * used timestamps below it, so only {@link #resetFutureFloor} lowers it. See journal/design/expiry-floor-reset.md.
+     */
+    public long getFutureFloorMs() {
+        long floorMs = Math.max(expiry.getFirstUnexpiredMs(), inheritedBounds.getFirstUnexpiredMs());
+        return time.hasQuorumTime() && floorMs > time.getTimeMs() + MAX_ID_LEAD_MS + ShardTime.MAX_SKEW_MS ? floorMs : 0;
+    }
+
+    /** Requires an operator's confirmation that the clocks are correct. The IDs that are admissible by now stay expired. */
+    public void resetFutureFloor() {
+        if (getFutureFloorMs() != 0) {
+            long startMs = time.getTimeMs() + MAX_ID_LEAD_MS + 1;
+            expiry.resetFloor(startMs);
+            inheritedBounds.resetFloors(startMs);
+            loggingRequired = true;
+        }
     }
 
     /** Returns whether a request ID with timestampMs is too far ahead to execute in the partition. */
@@ -257,8 +268,7 @@ public final class ShardMetadata {
 
     /** Returns what the next owner of range must inherit. Requires {@link #canAllocateIds}. */
     public TimeBounds getTimeBounds(ShardRange range) {
-        TimeBounds ownBounds = new TimeBounds(time.getTimeMs(), expiry.getFloorMs(), expiry.listExpiredTimestamps())
-                .withLegacyFloor(expiry.getLegacyFloorMs());
+        TimeBounds ownBounds = new TimeBounds(time.getTimeMs(), expiry.getFloorMs(), expiry.listExpiredTimestamps());
         return inheritedBounds.mergeBounds(range, ownBounds);
     }
 
@@ -276,19 +286,9 @@ public final class ShardMetadata {
     public void inheritBackup(
             ShardRange range, ShardCounters counters, @Nullable TimeBounds bounds, long lastScheduledCallId) {
         long floorMs = counters.expiryFloorMs();
-        long legacyFloorMs = floorMs;
-        TimestampSet expired;
-        if (bounds == null) {
-            expired = expiry.estimateUsedTimestamps(floorMs, counters.idOriginMs())
-                    .selectBefore(floorMs);
-            expiry.recordLegacyFloor(floorMs);
-            expiry.raiseFloor(floorMs);
-        } else {
-            expired = bounds.expiredTimestamps();
-            legacyFloorMs = bounds.legacyFloorMs();
-        }
+        TimestampSet expired = bounds == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : bounds.expiredTimestamps();
         ids.continueAfterRestore(counters, lastScheduledCallId);
-        inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired).withLegacyFloor(legacyFloorMs));
+        inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
     }
 
     /** Must be told of every result that the shard stores. */
@@ -323,11 +323,8 @@ public final class ShardMetadata {
     }
 
     private void inheritBounds(ShardRange range, TimeBounds bounds) {
-        // A new shard's floor can lag by the cluster's age. Up to the legacy floor, bounds can have followed a clock
-        // step.
-        if (bounds.expiryFloorMs() > bounds.legacyFloorMs()) {
-            expiry.raiseFloor(bounds.expiryFloorMs());
-        }
+        // A new shard's floor can lag by the cluster's age.
+        expiry.raiseFloor(bounds.expiryFloorMs());
         inheritedBounds.addBounds(range, bounds);
     }
 }

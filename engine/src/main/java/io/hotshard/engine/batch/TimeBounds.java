@@ -7,15 +7,10 @@ package io.hotshard.engine.batch;
  * @param timeMs no function has seen a later time
  * @param expiryFloorMs all request IDs below it were refused
  * @param expiredTimestamps those of the IDs whose results can have been deleted, or that got REQUEST_EXPIRED
- * @param legacyFloorMs see {@link RequestExpiry#recordLegacyFloor}
  */
-public record TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTimestamps, long legacyFloorMs) {
-    TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTimestamps) {
-        this(timeMs, expiryFloorMs, expiredTimestamps, RequestExpiry.NO_FLOOR);
-    }
-
-    TimeBounds withLegacyFloor(long newLegacyFloorMs) {
-        return new TimeBounds(timeMs, expiryFloorMs, expiredTimestamps, newLegacyFloorMs);
+public record TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTimestamps) {
+    TimeBounds withExpiredTimestamps(TimestampSet timestamps) {
+        return new TimeBounds(timeMs, expiryFloorMs, timestamps);
     }
 
     /** Returns bounds that imply both these and other. */
@@ -23,7 +18,6 @@ public record TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTi
         return new TimeBounds(
                 Math.max(timeMs, other.timeMs),
                 Math.max(expiryFloorMs, other.expiryFloorMs),
-                expiredTimestamps.mergeWith(other.expiredTimestamps),
-                Math.max(legacyFloorMs, other.legacyFloorMs));
+                expiredTimestamps.mergeWith(other.expiredTimestamps));
     }
 }

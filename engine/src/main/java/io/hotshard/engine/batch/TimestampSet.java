@@ -34,6 +34,11 @@ public record TimestampSet(List<Interval> intervals) {
         return intervals.isEmpty() ? 0 : intervals.getLast().endMs();
     }
 
+    /** Returns the lowest timestamp that the set lacks. */
+    long findFirstGapMs() {
+        return intervals.isEmpty() || intervals.getFirst().startMs() > 0 ? 0 : intervals.getFirst().endMs();
+    }
+
     /** Returns the lowest timestamp from startMs on that is in this set and not in other, or Long.MAX_VALUE. */
     long findFirstOutside(TimestampSet other, long startMs) {
         for (Interval interval : intervals) {
@@ -52,6 +57,13 @@ public record TimestampSet(List<Interval> intervals) {
 
     TimestampSet withInterval(long startMs, long endMs) {
         return startMs < endMs ? mergeWith(new TimestampSet(List.of(new Interval(startMs, endMs)))) : this;
+    }
+
+    TimestampSet withoutInterval(long startMs, long endMs) {
+        return selectBefore(startMs).mergeWith(new TimestampSet(intervals.stream()
+                .filter(interval -> interval.endMs() > endMs)
+                .map(interval -> new Interval(Math.max(interval.startMs(), endMs), interval.endMs()))
+                .toList()));
     }
 
     TimestampSet selectBefore(long endMs) {

@@ -76,9 +76,7 @@ public final class Requests {
 
     /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
     public boolean admitCall(ClientCall call) {
-        boolean isExpiryDeferred = metadata.isResultRetainedBelowLegacyFloor(
-                call.partitionHash, RequestId.getTimestampMs(call.requestIdHigh));
-        if (!isExpiryDeferred && !checkExpiry(call)) {
+        if (!checkExpiry(call)) {
             return false;
         }
         ClientCall original = waitingCalls.findAttempt(call);
@@ -91,7 +89,7 @@ public final class Requests {
                 call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
                 // An ID that executed before the time was corrected is in the future, and still has its result.
-                return (isExpiryDeferred ? checkTimestamp(call) : checkLead(call)) && checkLegacyHomes(call);
+                return (checkLead(call)) && checkLegacyHomes(call);
             }
             case FOUND -> replyWithStored(call, storedResult.getArray(), storedResult.getLength());
             case MAYBE_ON_DISK -> startDiskLookup(call);
@@ -232,13 +230,21 @@ public final class Requests {
         if (!metadata.observeExpiry(call.partitionHash, timestampMs)) {
             return true;
         }
-        long floorMs = metadata.getExpiryFloorMs();
-        String message = "the request ID's timestampMs=" + timestampMs
-                + (timestampMs < floorMs
-                        ? " is below the expiry floor " + floorMs
-                        : " was below the expiry floor of the partition's former shard, or before the clocks went back");
+        String message = "the request ID's timestampMs=" + timestampMs + describeExpiry(timestampMs);
         failCall(call, new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message));
         return false;
+    }
+
+    private String describeExpiry(long timestampMs) {
+        long futureFloorMs = metadata.getFutureFloorMs();
+        if (timestampMs < futureFloorMs) {
+            return " is below the expiry floor " + futureFloorMs
+                    + ", which is in the future; correct the shard's clocks, or see 'hotshard reset-expiry-floor'";
+        }
+        long floorMs = metadata.getExpiryFloorMs();
+        return timestampMs < floorMs
+                ? " is below the expiry floor " + floorMs
+                : " was below an earlier expiry floor, from before a move, a step back of the clocks, or a reset";
     }
 
     private boolean checkLead(ClientCall call) {

@@ -34,6 +34,7 @@ final class LegacyExpiryTest {
 
     private EffectWriter effects = new EffectWriter(rows, null, _ -> {});
     private ShardMetadata metadata;
+    private long retentionMs = RETENTION_MS;
     private long elapsedMs;
     private long clockOffsetMs = -HOUR_MS;
 
@@ -42,8 +43,7 @@ final class LegacyExpiryTest {
     void keepsIdExpiredAfterCorrection(boolean isRestore, boolean changesLeader) {
         openLegacyData(isRestore);
         advanceTime(70_000);
-        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
-        metadata.recordResult(getClockTimeMs());
+        assertNeedsReset();
         clockOffsetMs = 0;
         if (changesLeader) {
             metadata.writeRow(effects);
@@ -52,7 +52,7 @@ final class LegacyExpiryTest {
         advanceTime(1);
 
         assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
-        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+        assertAdmitsNewId();
     }
 
     @ParameterizedTest(name = "isBackup={0}, transferCount={1}")
@@ -62,7 +62,8 @@ final class LegacyExpiryTest {
         for (int count = 0; count < transferCount; count++) {
             transferToNewShard(isBackup);
             advanceTime(70_000);
-            assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+            assertNeedsReset();
+            assertFalse(metadata.observeExpiry(PARTITION_HASH + 1, getClockTimeMs()));
             metadata.recordResult(getClockTimeMs());
         }
         long storedTimestampMs = getClockTimeMs();
@@ -72,14 +73,11 @@ final class LegacyExpiryTest {
         advanceTime(1);
 
         assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
-        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+        assertAdmitsNewId();
         assertFalse(metadata.observeExpiry(PARTITION_HASH + 1, storedTimestampMs), "outside the transferred range");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "clocks that stay behind look like correct clocks below a wrong floor",
-            withExceptions = AssertionFailedError.class)
     void keepsIdExpiredWhileClocksStayBehind() {
         openLegacyData(false);
         advanceTime(EXECUTED_TIMESTAMP_MS - getClockTimeMs());
@@ -107,47 +105,28 @@ final class LegacyExpiryTest {
         assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
     }
 
-    /** In this test and the next, the clocks at the upgrade are correct, and LEGACY_FLOOR_MS is wrong. */
-    @ParameterizedTest(name = "isRestore={0}")
-    @CsvSource({"false", "true"})
-    void keepsResultIfClocksStepAheadBelowWrongFloor(boolean isRestore) {
-        openLegacyData(isRestore);
-        advanceTime(70_000);
-        long storedTimestampMs = getClockTimeMs();
-        metadata.recordResult(storedTimestampMs);
-        clockOffsetMs += HOUR_MS / 2;
-        advanceTime(1);
-        assertTrue(metadata.observeExpiry(PARTITION_HASH, storedTimestampMs + 1));
-        advanceTime(1);
-
-        assertTrue(metadata.getExpiryFloorMs() <= storedTimestampMs, "the floor has passed the stored result");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "clocks that step ahead below a wrong floor look like the correction of clocks that were behind",
-            withExceptions = AssertionFailedError.class)
-    void admitsNewIdIfClocksStepAheadBelowWrongFloor() {
-        assertFalse(isExpiredTwoMinutesAfterClockStep());
-    }
-
     @Test
     void keepsIdExpiredTwoMinutesAfterCorrection() {
+        retentionMs = HOUR_MS / 6;
+        openLegacyData(false);
         assertTrue(isExpiredTwoMinutesAfterClockStep());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "clocks that all fall behind again look like the correction of a step ahead below a wrong floor",
-            withExceptions = AssertionFailedError.class)
     void keepsIdExpiredIfAllClocksFallBehindAgain() {
+        openLegacyData(false);
         assertTrue(isExpiredAfterAllClocksStepAheadAndBack());
     }
 
-    /** The same readings as in the previous test, if LEGACY_FLOOR_MS is wrong and the ID is new. */
-    @Test
-    void admitsNewIdAfterCorrectionOfClockStepBelowWrongFloor() {
-        assertFalse(isExpiredAfterAllClocksStepAheadAndBack());
+    @ParameterizedTest(name = "isRestore={0}")
+    @CsvSource({"false", "true"})
+    void ignoresResetAfterCorrection(boolean isRestore) {
+        openLegacyData(isRestore);
+        clockOffsetMs = 0;
+        advanceTime(1);
+        metadata.resetFutureFloor();
+
+        assertTrue(isExpiredAfterAllClocksStepAheadAndBack());
     }
 
     /** A backup's barrier and a move both wait for the term's first quorum time, and for the batch that is open then. */
@@ -158,16 +137,74 @@ final class LegacyExpiryTest {
         metadata.writeRow(effects);
 
         for (TimeBounds bounds : List.of(ShardMetadata.readTimeBounds(rows), metadata.getTimeBounds(ALL_HASHES))) {
-            assertEquals(LEGACY_FLOOR_MS, bounds.legacyFloorMs());
-            assertFalse(bounds.expiredTimestamps().containsTimestamp(EXECUTED_TIMESTAMP_MS));
+            assertEquals(LEGACY_FLOOR_MS, bounds.expiredTimestamps().findFirstGapMs());
         }
     }
 
-    /** The ID has the timestamp that the clocks would read without the step. The retention is ten minutes. */
-    private boolean isExpiredTwoMinutesAfterClockStep() {
-        openLegacyData(false);
+    /** From this test on, the clocks at the upgrade are correct, and LEGACY_FLOOR_MS is wrong. */
+    @ParameterizedTest(name = "isRestore={0}, isBackup={1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void keepsResetAndEarlierRefusalsAcrossTermsAndTransfers(boolean isRestore, boolean isBackup) {
+        openLegacyData(isRestore);
+        long refusedTimestampMs = getClockTimeMs() + ShardMetadata.MAX_ID_LEAD_MS;
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, refusedTimestampMs));
         metadata.writeRow(effects);
-        metadata = new ShardMetadata(rows, createEmptyResults(), CREATION_TIME_MS, HOUR_MS / 6, this::getClockTimeMs);
+        metadata.resetFutureFloor();
+        assertTrue(metadata.needsLogging());
+        metadata.writeRow(effects);
+        startTerm();
+        transferToNewShard(isBackup);
+
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, refusedTimestampMs));
+        advanceTime(ShardMetadata.MAX_ID_LEAD_MS + 1);
+        assertAdmitsNewId();
+    }
+
+    @ParameterizedTest(name = "isRestore={0}")
+    @CsvSource({"false", "true"})
+    void keepsResultIfClocksStepAheadBelowWrongFloor(boolean isRestore) {
+        openLegacyData(isRestore);
+        metadata.resetFutureFloor();
+        advanceTime(70_000);
+        long storedTimestampMs = getClockTimeMs();
+        metadata.recordResult(storedTimestampMs);
+        clockOffsetMs += HOUR_MS / 2;
+        advanceTime(1);
+        assertFalse(metadata.observeExpiry(PARTITION_HASH, storedTimestampMs + 1));
+        advanceTime(1);
+
+        assertTrue(metadata.getExpiryFloorMs() <= storedTimestampMs, "the floor has passed the stored result");
+    }
+
+    @Test
+    void admitsNewIdIfClocksStepAheadBelowWrongFloor() {
+        retentionMs = HOUR_MS / 6;
+        openLegacyData(false);
+        metadata.resetFutureFloor();
+        assertFalse(isExpiredTwoMinutesAfterClockStep());
+    }
+
+    @Test
+    void admitsNewIdAfterCorrectionOfClockStepBelowWrongFloor() {
+        openLegacyData(false);
+        metadata.resetFutureFloor();
+        assertFalse(isExpiredAfterAllClocksStepAheadAndBack());
+    }
+
+    private void assertNeedsReset() {
+        assertEquals(LEGACY_FLOOR_MS, metadata.getFutureFloorMs());
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+    }
+
+    private void assertAdmitsNewId() {
+        assertEquals(0, metadata.getFutureFloorMs());
+        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+    }
+
+    /** The ID has the timestamp that the clocks would read without the step. */
+    private boolean isExpiredTwoMinutesAfterClockStep() {
+        metadata.writeRow(effects);
+        startTerm();
         advanceTime(70_000);
         metadata.recordResult(getClockTimeMs());
         clockOffsetMs = 0;
@@ -177,7 +214,6 @@ final class LegacyExpiryTest {
 
     /** The ID arrives when the clocks read its timestamp, EXECUTED_TIMESTAMP_MS. */
     private boolean isExpiredAfterAllClocksStepAheadAndBack() {
-        openLegacyData(false);
         for (long offsetMs : new long[] {0, -HOUR_MS}) {
             clockOffsetMs = offsetMs;
             advanceTime(70_000);
@@ -221,7 +257,7 @@ final class LegacyExpiryTest {
     }
 
     private void startTerm() {
-        metadata = new ShardMetadata(rows, createEmptyResults(), CREATION_TIME_MS, RETENTION_MS, this::getClockTimeMs);
+        metadata = new ShardMetadata(rows, createEmptyResults(), CREATION_TIME_MS, retentionMs, this::getClockTimeMs);
         advanceTime(0);
     }
 

@@ -17,6 +17,9 @@ public final class AdminPaths {
     public static final String ABANDON_REPLICA = "/v1/admin/abandon-replica";
     public static final String ACCEPT_DATA_LOSS = "/v1/admin/accept-data-loss";
 
+    /** Takes shardId, which the node must lead. */
+    public static final String RESET_EXPIRY_FLOOR = "/v1/admin/reset-expiry-floor";
+
     public static final String WAIVE_VOTERS = "/v1/admin/waive-voters";
     public static final String WAIVE_WITNESSES = "/v1/admin/waive-witnesses";
     /** Followed by a shard ID. */

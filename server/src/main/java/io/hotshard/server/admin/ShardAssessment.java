@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import java.time.Instant;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -192,6 +193,12 @@ final class ShardAssessment {
         }
         if (status.writeRefusal() != null) {
             summary = summary.withProblem(Health.WARNING, "refuses writes: " + status.writeRefusal());
+        }
+        if (status.engine().futureFloorMs() != 0) {
+            summary = summary.withProblem(
+                    Health.WARNING,
+                    "refuses writes: its expiry floor is at " + Instant.ofEpochMilli(status.engine().futureFloorMs())
+                            + "; correct its clocks, or see 'hotshard reset-expiry-floor'");
         }
         List<Integer> lateNodeIds = selectNodeIds(replica -> hasLateClock(replica.nodeId(), wallTimeMs));
         List<Integer> timelyNodeIds =
