@@ -1,6 +1,5 @@
 package io.hotshard.cli;
 
-import java.util.Comparator;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.server.admin.AdminClient;
@@ -8,6 +7,7 @@ import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.ClusterSurvey;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,7 +16,9 @@ import picocli.CommandLine.Option;
         name = "reset-expiry-floor",
         description = "Resumes writes on shards whose expiry floor an earlier release left in the future.")
 final class ResetExpiryFloorCommand extends ClusterCommand {
-    @Option(names = "--clocks-are-correct", description = "Confirms the nodes' present time. Without this, nothing changes.")
+    @Option(
+            names = "--clocks-are-correct",
+            description = "Confirms the nodes' present time. Without this, nothing changes.")
     private boolean areClocksCorrect;
 
     @Override
@@ -29,7 +31,7 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
         List<ShardStatus> leaders = survey.reportsByNodeId().values().stream()
                 .flatMap(report -> report.shards().stream())
                 .filter(replica -> replica.engine().futureFloorMs() != 0)
-.sorted(Comparator.comparingInt(ShardStatus::shardId))
+                .sorted(Comparator.comparingInt(ShardStatus::shardId))
                 .toList();
         for (ShardStatus leader : leaders) {
             checkClock(leader);
@@ -50,9 +52,10 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
 
     private void checkClock(ShardStatus leader) throws IOException {
         long clockMs = leader.progress().wallTimeMs();
-        getOutput().println("Shard " + leader.shardId() + " has its expiry floor at "
-                + Instant.ofEpochMilli(leader.engine().futureFloorMs()) + ", and its leader's clock reads "
-                + Instant.ofEpochMilli(clockMs) + ".");
+        getOutput()
+                .println("Shard " + leader.shardId() + " has its expiry floor at "
+                        + Instant.ofEpochMilli(leader.engine().futureFloorMs()) + ", and its leader's clock reads "
+                        + Instant.ofEpochMilli(clockMs) + ".");
         if (Math.abs(clockMs - System.currentTimeMillis()) > ShardMetadata.MAX_ID_LEAD_MS) {
             throw new IOException("nothing has changed, because this machine's clock reads " + Instant.now()
                     + "; correct the wrong clocks first");
@@ -61,7 +64,8 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
 
     private static void requireLeaders(ClusterSurvey survey) throws IOException {
         List<Integer> shardIds = survey.status().shards().stream()
-                .filter(shard -> shard.leaderNodeId() == null && !shard.replicas().isEmpty())
+                .filter(shard ->
+                        shard.leaderNodeId() == null && !shard.replicas().isEmpty())
                 .map(ShardSummary::shardId)
                 .toList();
         if (!shardIds.isEmpty()) {

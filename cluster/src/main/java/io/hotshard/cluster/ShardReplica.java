@@ -1,11 +1,11 @@
 package io.hotshard.cluster;
 
-import io.hotshard.engine.LeaderAccess;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupService;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.engine.LeaderAccess;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;

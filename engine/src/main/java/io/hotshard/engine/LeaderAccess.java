@@ -12,4 +12,9 @@ import java.util.function.Consumer;
  * @param afterCommit runs an action once the present state has committed and a quorum has confirmed the leader
  */
 public record LeaderAccess(
-        ShardRestore restore, ShardMetadata metadata, List<Claim> claims, long idOriginMs, long nowNs, Consumer<Runnable> afterCommit) {}
+        ShardRestore restore,
+        ShardMetadata metadata,
+        List<Claim> claims,
+        long idOriginMs,
+        long nowNs,
+        Consumer<Runnable> afterCommit) {}

@@ -1,10 +1,9 @@
 package io.hotshard.server;
 
-import java.util.concurrent.TimeUnit;
-import io.hotshard.api.HotshardException;
 import io.hotshard.api.ErrorCode;
-import io.hotshard.api.Outcome;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.Outcome;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -139,18 +139,23 @@ public final class OperatorRoutes {
 
     /** Answers once the reset has committed. */
     private CompletionStage<ApiResponse> resetExpiryFloor(ApiRequest request) {
-        CompletableFuture<Boolean> isCommitted = new CompletableFuture<Boolean>().completeOnTimeout(false, RESET_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        CompletableFuture<Boolean> isCommitted =
+                new CompletableFuture<Boolean>().completeOnTimeout(false, RESET_TIMEOUT_MS, TimeUnit.MILLISECONDS);
         Consumer<ShardReplica> command = replica -> {
             if (!replica.resetFutureFloor(() -> isCommitted.complete(true))) {
                 isCommitted.complete(false);
             }
         };
-        return runCommand(request, "reset its expiry floor", command).thenCompose(response -> isCommitted.thenApply(committed -> {
-            if (!committed) {
-                throw new HotshardException(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, "the reset has not committed; repeat the command");
-            }
-            return response;
-        }));
+        return runCommand(request, "reset its expiry floor", command)
+                .thenCompose(response -> isCommitted.thenApply(committed -> {
+                    if (!committed) {
+                        throw new HotshardException(
+                                ErrorCode.UNAVAILABLE,
+                                Outcome.UNKNOWN,
+                                "the reset has not committed; repeat the command");
+                    }
+                    return response;
+                }));
     }
 
     private CompletionStage<ApiResponse> runCommand(

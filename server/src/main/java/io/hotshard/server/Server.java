@@ -4,9 +4,12 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.application.MultiReleaseJars;
 import io.hotshard.server.application.QuarantineExchange;
 import io.hotshard.server.backup.BackupRoute;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.InitialApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Setting;
@@ -187,7 +190,15 @@ public final class Server implements AutoCloseable {
     private static ApplicationCode loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {
         Path jarFile = config.applicationJar() == null ? null : directory.path().resolve(config.applicationJar());
         try {
-            return ApplicationCode.loadFile(jarFile);
+            if (jarFile == null || InitialApplication.findDescriptor(config) != null) {
+                return ApplicationCode.loadFile(jarFile);
+            }
+            // An earlier release created the cluster. With a marker, its unchanged jar would count as replaced.
+            byte[] jar = LoadedApplication.readUnmarkedJar(jarFile);
+            if (MultiReleaseJars.enableVersions(jar).length != jar.length) {
+                LOGGER.warn("The versioned classes of {} run only after 'hotshard deploy'", jarFile);
+            }
+            return ApplicationCode.loadJar(jar);
         } catch (ConfigurationException e) {
             throw directory.createKeyError("applicationJar", String.valueOf(e.getMessage()));
         }

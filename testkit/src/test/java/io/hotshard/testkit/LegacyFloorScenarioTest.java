@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.HOUR_MS;
@@ -19,6 +18,7 @@ import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,8 @@ final class LegacyFloorScenarioTest {
         assertTrue(message.contains("hotshard reset-expiry-floor"), message);
         for (SimulatedShard shard : scenario.cluster.getShards()) {
             AtomicBoolean isCommitted = new AtomicBoolean();
-            shard.findLeader().deliverInput(replica -> assertTrue(replica.resetFutureFloor(() -> isCommitted.set(true))));
+            shard.findLeader()
+                    .deliverInput(replica -> assertTrue(replica.resetFutureFloor(() -> isCommitted.set(true))));
             scenario.waitUntil(isCommitted::get);
         }
         scenario.cluster.restartAfterPowerLoss();

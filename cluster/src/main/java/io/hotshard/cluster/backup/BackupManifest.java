@@ -1,9 +1,9 @@
 package io.hotshard.cluster.backup;
 
-import io.hotshard.cluster.backup.legacy.Format2Manifest;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.cluster.backup.legacy.Format2Manifest;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.TimeBounds;
@@ -53,7 +53,8 @@ public record BackupManifest(
             file.read(0, ByteBuffer.wrap(bytes));
             String dataName = "the backup's manifest";
             return Envelope.readVersion(bytes, dataName) <= Format2Manifest.VERSION
-                    ? Envelope.decodeValue(Codecs.getCodec(Format2Manifest.class), bytes, dataName).toManifest()
+                    ? Envelope.decodeValue(Codecs.getCodec(Format2Manifest.class), bytes, dataName)
+                            .toManifest()
                     : Envelope.decodeValue(Codecs.getCodec(BackupManifest.class), bytes, dataName);
         } catch (UnsupportedFormatException e) {
             throw e;

@@ -3,7 +3,6 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.legacy.Schema3Bounds;
-import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -88,7 +87,8 @@ final class InheritedBounds {
                 return true;
             }
             if (timestampMs < bounds.expiryFloorMs()) {
-                TimestampSet expired = RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, bounds.expiryFloorMs());
+                TimestampSet expired =
+                        RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, bounds.expiryFloorMs());
                 replaceBounds(index, bounds.withExpiredTimestamps(expired));
                 return true;
             }
@@ -109,7 +109,8 @@ final class InheritedBounds {
         for (int index = 0; index < entries.size(); index++) {
             TimeBounds bounds = entries.get(index).bounds();
             TimestampSet expired = bounds.expiredTimestamps();
-            replaceBounds(index, bounds.withExpiredTimestamps(expired.withoutInterval(startMs, expired.findFirstGapMs())));
+            replaceBounds(
+                    index, bounds.withExpiredTimestamps(expired.withoutInterval(startMs, expired.findFirstGapMs())));
         }
     }
 
@@ -120,8 +121,7 @@ final class InheritedBounds {
             long timeMs = time.isWrongTime(bounds.timeMs()) ? 0 : bounds.timeMs();
             long floorMs = time.isWrongFloor(bounds.expiryFloorMs()) ? RequestExpiry.NO_FLOOR : bounds.expiryFloorMs();
             TimestampSet expired = bounds.expiredTimestamps();
-            if (timeMs <= time.getTimeMs()
-                    && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()) {
+            if (timeMs <= time.getTimeMs() && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()) {
                 expiry.addExpiredTimestamps(expired);
                 entries.remove(index);
                 hasChanges = true;

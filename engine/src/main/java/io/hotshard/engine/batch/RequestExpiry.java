@@ -104,8 +104,7 @@ final class RequestExpiry {
 
     /** Returns the timestamps that must stay expired, wherever the floor goes. */
     TimestampSet listExpiredTimestamps() {
-        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs)
-                .listExpiredTimestamps(floorMs);
+        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs).listExpiredTimestamps(floorMs);
     }
 
     /** Must follow the term's first quorum time. */

@@ -188,7 +188,9 @@ public final class ShardMetadata {
      */
     public long getFutureFloorMs() {
         long floorMs = Math.max(expiry.getFirstUnexpiredMs(), inheritedBounds.getFirstUnexpiredMs());
-        return time.hasQuorumTime() && floorMs > time.getTimeMs() + MAX_ID_LEAD_MS + ShardTime.MAX_SKEW_MS ? floorMs : 0;
+        return time.hasQuorumTime() && floorMs > time.getTimeMs() + MAX_ID_LEAD_MS + ShardTime.MAX_SKEW_MS
+                ? floorMs
+                : 0;
     }
 
     /** Requires an operator's confirmation that the clocks are correct. The IDs that are admissible by now stay expired. */
@@ -286,7 +288,8 @@ public final class ShardMetadata {
     public void inheritBackup(
             ShardRange range, ShardCounters counters, @Nullable TimeBounds bounds, long lastScheduledCallId) {
         long floorMs = counters.expiryFloorMs();
-        TimestampSet expired = bounds == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : bounds.expiredTimestamps();
+        TimestampSet expired =
+                bounds == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : bounds.expiredTimestamps();
         ids.continueAfterRestore(counters, lastScheduledCallId);
         inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
     }

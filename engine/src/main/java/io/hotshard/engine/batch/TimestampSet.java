@@ -36,7 +36,9 @@ public record TimestampSet(List<Interval> intervals) {
 
     /** Returns the lowest timestamp that the set lacks. */
     long findFirstGapMs() {
-        return intervals.isEmpty() || intervals.getFirst().startMs() > 0 ? 0 : intervals.getFirst().endMs();
+        return intervals.isEmpty() || intervals.getFirst().startMs() > 0
+                ? 0
+                : intervals.getFirst().endMs();
     }
 
     /** Returns the lowest timestamp from startMs on that is in this set and not in other, or Long.MAX_VALUE. */
@@ -60,10 +62,11 @@ public record TimestampSet(List<Interval> intervals) {
     }
 
     TimestampSet withoutInterval(long startMs, long endMs) {
-        return selectBefore(startMs).mergeWith(new TimestampSet(intervals.stream()
-                .filter(interval -> interval.endMs() > endMs)
-                .map(interval -> new Interval(Math.max(interval.startMs(), endMs), interval.endMs()))
-                .toList()));
+        return selectBefore(startMs)
+                .mergeWith(new TimestampSet(intervals.stream()
+                        .filter(interval -> interval.endMs() > endMs)
+                        .map(interval -> new Interval(Math.max(interval.startMs(), endMs), interval.endMs()))
+                        .toList()));
     }
 
     TimestampSet selectBefore(long endMs) {

@@ -186,7 +186,9 @@ public final class AdminClient {
 
     /** Lowers an expiry floor in the future of shardId, which nodeId leads. Returns once that has committed. */
     public void resetExpiryFloor(int nodeId, int shardId) throws IOException {
-        commandHttp.sendPost(getNode(nodeId), AdminPaths.RESET_EXPIRY_FLOOR + "?shardId=" + shardId, Map.of(), "{}").requireOk();
+        commandHttp
+                .sendPost(getNode(nodeId), AdminPaths.RESET_EXPIRY_FLOOR + "?shardId=" + shardId, Map.of(), "{}")
+                .requireOk();
     }
 
     public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException {

@@ -1,6 +1,5 @@
 package io.hotshard.server.admin;
 
-import java.time.Instant;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -15,6 +14,7 @@ import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +197,8 @@ final class ShardAssessment {
         if (status.engine().futureFloorMs() != 0) {
             summary = summary.withProblem(
                     Health.WARNING,
-                    "refuses writes: its expiry floor is at " + Instant.ofEpochMilli(status.engine().futureFloorMs())
+                    "refuses writes: its expiry floor is at "
+                            + Instant.ofEpochMilli(status.engine().futureFloorMs())
                             + "; correct its clocks, or see 'hotshard reset-expiry-floor'");
         }
         List<Integer> lateNodeIds = selectNodeIds(replica -> hasLateClock(replica.nodeId(), wallTimeMs));

@@ -29,7 +29,13 @@ public record LoadedApplication(Application application, Catalog catalog) {
         return new LoadedApplication(application, new Catalog(application, 0, FunctionMonitor.NONE));
     }
 
+    /** Returns the bytes that a cluster stores for jarFile. */
     public static byte[] readJar(Path jarFile) throws IOException {
+        return MultiReleaseJars.enableVersions(readUnmarkedJar(jarFile));
+    }
+
+    /** Returns the bytes that earlier releases stored for jarFile. See {@link MultiReleaseJars}. */
+    public static byte[] readUnmarkedJar(Path jarFile) throws IOException {
         if (!Files.isRegularFile(jarFile)) {
             throw new ConfigurationException("application jar " + jarFile + " does not exist; correct the path");
         }

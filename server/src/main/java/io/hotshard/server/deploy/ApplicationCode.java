@@ -26,7 +26,7 @@ public final class ApplicationCode {
                 : loadJar(LoadedApplication.readJar(jarFile));
     }
 
-    static ApplicationCode loadJar(byte[] jar) throws IOException {
+    public static ApplicationCode loadJar(byte[] jar) throws IOException {
         return new ApplicationCode(LoadedApplication.loadJar(jar, 0), jar);
     }
 

@@ -99,6 +99,32 @@ class ReleasedDataTest {
         }
     }
 
+    @Test
+    void runsVersionedClassesOfStoredJarOnlyAfterDeploy(@TempDir Path directory) throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive("b781a51f/multi-release", directory);
+        cluster = new TestCluster(directory);
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        Call getClassVersion = released.reads().getFirst();
+        try {
+            cluster.startAllNodes();
+            waitUntilEqual(
+                    8, () -> sendCall(getClassVersion).path("javaRelease").asInt());
+            CommandRunner.runCommand(
+                    0,
+                    "deploy",
+                    "--cluster=" + directory.resolve("cluster.json"),
+                    directory.resolve("multi-release.jar").toString());
+            assertEquals(21, sendCall(getClassVersion).path("javaRelease").asInt());
+
+            cluster.close();
+            cluster.startAllNodes();
+            assertEquals(21, sendCall(getClassVersion).path("javaRelease").asInt());
+            assertResponses(released.retries());
+        } finally {
+            cluster.close();
+        }
+    }
+
     /** That release deleted the marker, so a rollout that copies the configuration again leaves an unused one. */
     @Test
     void paysOnceAfterUpgradeWithRedeployedMarkers(@TempDir Path directory) throws Exception {

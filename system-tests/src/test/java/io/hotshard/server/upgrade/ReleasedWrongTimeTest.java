@@ -1,14 +1,12 @@
 package io.hotshard.server.upgrade;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.hotshard.cluster.directory.DirectoryShard;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.api.RequestId;
 import io.hotshard.cli.CommandRunner;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
@@ -21,7 +19,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts this build on clusters that a1e7bf5d left with a time and an expiry floor that are decades ahead. After
@@ -104,14 +102,19 @@ class ReleasedWrongTimeTest {
     /** Checks that the cluster serves only reads, and names the command, until the command is confirmed. */
     private void resetFloors(Path clusterDirectory, ReleasedCluster released) throws Exception {
         cluster.waitForStatus(status -> status.shards().stream()
-                .allMatch(shard -> shard.shardId() == DirectoryShard.SHARD_ID || String.valueOf(shard.problem()).contains(COMMAND)));
+                .allMatch(shard -> shard.shardId() == DirectoryShard.SHARD_ID
+                        || String.valueOf(shard.problem()).contains(COMMAND)));
         String clusterOption = "--cluster=" + clusterDirectory.resolve("cluster.json");
         CommandRunner.runCommand(1, COMMAND, clusterOption);
         CommandRunner.runCommand(1, "status", clusterOption, "--check");
-        JsonNode refusal = sendCall("depositFunds", "{\"fanId\": 0, \"amountCents\": 1}", RequestId.generate().toString());
+        JsonNode refusal = sendCall(
+                "depositFunds",
+                "{\"fanId\": 0, \"amountCents\": 1}",
+                RequestId.generate().toString());
         assertTrue(isExpired(refusal) && refusal.path("message").asText().contains(COMMAND), refusal::toString);
         for (Call read : released.reads()) {
-            assertEquals(read.response(), sendCall(read.function(), read.arguments().toString(), null));
+            assertEquals(
+                    read.response(), sendCall(read.function(), read.arguments().toString(), null));
         }
 
         CommandRunner.runCommand(0, COMMAND, clusterOption, "--clocks-are-correct");
@@ -145,8 +148,7 @@ class ReleasedWrongTimeTest {
                 .formatted(eventId, HOUR_MS);
         executeCall("createEvent", event);
         long startMs = System.currentTimeMillis();
-        JsonNode hold =
-                executeCall("holdSeats", "{'eventId': %d, 'fanId': 0, 'quantity': 1}".formatted(eventId));
+        JsonNode hold = executeCall("holdSeats", "{'eventId': %d, 'fanId': 0, 'quantity': 1}".formatted(eventId));
         long timeMs = hold.required("expiresAt").asLong() - HOUR_MS;
         assertTrue(
                 timeMs >= startMs - MAX_TIME_ERROR_MS && timeMs <= System.currentTimeMillis() + MAX_TIME_ERROR_MS,
