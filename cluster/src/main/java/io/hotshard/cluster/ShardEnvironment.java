@@ -26,7 +26,7 @@ public record ShardEnvironment(
         @Nullable Consumer<Runnable> decoderThread) {
     /** Creates the environment of a replica that has disk and a default heap to itself, and no decoder thread. */
     public ShardEnvironment(PeerNetwork network, Disk disk, Clock clock, RandomGenerator random) {
-        this(network, disk, clock, random, new DiskBudget(), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES), null);
+        this(network, disk, clock, random, new DiskBudget(), new HeapBudget(HeapBudget.DEFAULT_BYTES), null);
     }
 
     public ShardEnvironment withDisk(Disk newDisk) {

@@ -14,7 +14,6 @@ import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.HotshardClient;
-import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -46,7 +45,7 @@ final class UnreadRepliesTest {
     /** Exceeds what the kernel buffers for one connection. */
     private static final long SOCKET_BUFFER_BYTES = 10L << 20;
     /** About twice the limit of unsent HTTP responses with the default heap. */
-    private static final long MAX_UNSENT_BYTES = HeapBudget.DEFAULT_HEAP_BYTES / 4;
+    private static final long MAX_UNSENT_BYTES = 256L << 20;
     /** A connection's reads execute while its write is not committed, and so before it has a backlog. */
     private static final Duration DISK_DELAY = Duration.ofMillis(200);
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param controlPlane null for a fixed placement, whose directory never runs
  * @param relayFramesPerSecond the threshold of the relay routers, or 0 if they never find a crowd
- * @param heapBytes the heap size from which each node derives its {@link HeapBudget}
+ * @param heapBytes the size of each node's {@link HeapBudget}
  * @param maxLatencyMs the longest one-way delay of a frame without faults
  * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
  * @param scripted whether a test scripts single frames, which then reach their replicas inline. Without a control plane,
@@ -63,7 +63,7 @@ public record ClusterOptions(
                 shardOptions,
                 null,
                 0,
-                HeapBudget.DEFAULT_HEAP_BYTES,
+                HeapBudget.DEFAULT_BYTES,
                 true);
     }
 

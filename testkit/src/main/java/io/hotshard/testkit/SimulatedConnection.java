@@ -51,7 +51,7 @@ final class SimulatedConnection implements Connector.Connection {
             return !isAdministrator();
         }
 
-        /** With relays, a simulated client stands for an application, and for the administrator who exports its rows. */
+        // With relays, a simulated client is an application, and also the administrator who exports its rows.
         @Override
         public boolean isAdministrator() {
             return deliveringExport || node.findRelay() == null;

@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.NodeOptions;
 import io.hotshard.cluster.node.NodePlatform;
 import io.hotshard.cluster.node.NodeRuntime;
@@ -53,7 +54,7 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
         agentPollTimer = createPollTimer(random.split(), () -> getRuntime().pollAgent());
         NodeOptions options = cluster.getOptions().createNodeOptions(node.getNodeId(), cluster.getInitialState());
         try {
-            runtime = new NodeRuntime(options, cluster.getCatalog(), node.getHeapBudget(), this, this);
+            runtime = new NodeRuntime(options, cluster.getCatalog(), this, this);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -88,6 +89,12 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
         return shardId == Frames.NO_SHARD
                 ? random.split()
                 : node.getHost(shardId).splitRandom();
+    }
+
+    /** Simulated sockets have no buffers. */
+    @Override
+    public MemoryBudget createMemoryBudget(int replicaCount) {
+        return new MemoryBudget(node.getHeapBudget(), 0);
     }
 
     @Override

@@ -88,7 +88,7 @@ final class ScaleScenario implements AutoCloseable {
                         new ClusterOptions.ControlPlane(
                                 nodeCount, reservedNodeCount, nodeCount, ControlOptions.createDefault(1L << 32)),
                         RelayRouter.DEFAULT_FRAMES_PER_SECOND,
-                        HeapBudget.DEFAULT_HEAP_BYTES,
+                        HeapBudget.DEFAULT_BYTES,
                         true));
         control = new ControlledCluster(cluster);
         events = cluster.getEvents();

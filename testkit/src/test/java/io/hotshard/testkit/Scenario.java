@@ -61,7 +61,7 @@ final class Scenario implements AutoCloseable {
     }
 
     private Scenario(ShardOptions shardOptions) {
-        this(shardOptions, HeapBudget.DEFAULT_HEAP_BYTES);
+        this(shardOptions, HeapBudget.DEFAULT_BYTES);
     }
 
     private Scenario(ShardOptions shardOptions, long heapBytes) {
@@ -96,7 +96,7 @@ final class Scenario implements AutoCloseable {
     /** The nodes' clocks differ by wallOffsetMs from the one that created the cluster. */
     static Scenario startWithWallOffset(long resultRetentionMs, long wallOffsetMs) {
         return new Scenario(
-                createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB), HeapBudget.DEFAULT_HEAP_BYTES, wallOffsetMs);
+                createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB), HeapBudget.DEFAULT_BYTES, wallOffsetMs);
     }
 
     static Scenario startWithResultMemory(long resultMemoryBytes) {

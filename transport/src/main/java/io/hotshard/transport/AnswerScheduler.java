@@ -26,9 +26,8 @@ final class AnswerScheduler {
     /** So many replies fill their packets, and gain nothing by waiting. */
     private static final int FULL_ANSWER_BYTES = 64 * 1024;
 
-    // Each stream gets an equal part of these, since a node can have 10,000 of them for each shard.
-    private static final int MAX_TOTAL_DELAYED_BYTES = 16 * 1024 * 1024;
-    private static final int MAX_TOTAL_RETAINED_BYTES = 8 * 1024 * 1024;
+    /** A larger limit of all streams gains nothing. */
+    private static final int MAX_USEFUL_TOTAL_BYTES = 24 * 1024 * 1024;
 
     private final int shardId;
     private final ServiceTimer serviceTimer;
@@ -47,8 +46,10 @@ final class AnswerScheduler {
     private boolean overloaded;
     private long highPriorityOverloadEndNs = Long.MIN_VALUE;
     private boolean isHighPriorityTurn;
-    private int fullAnswerBytes = FULL_ANSWER_BYTES;
-    private int maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES;
+    private int streamCount;
+    private int maxTotalBytes = MAX_USEFUL_TOTAL_BYTES;
+    private int fullAnswerBytes;
+    private int maxRetainedBytes;
     /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
     private long nextAnswerNs = Long.MIN_VALUE;
     /** Answers above the limit wait for the next commit or this time, since packets are cheaper in bursts. */
@@ -57,15 +58,30 @@ final class AnswerScheduler {
     AnswerScheduler(int shardId, ServiceTimer serviceTimer) {
         this.serviceTimer = serviceTimer;
         this.shardId = shardId;
+        divideTotalBytes();
     }
 
     void setIntervalNs(long value) {
         intervalNs = value;
     }
 
-    void setStreamCount(int streamCount) {
-        fullAnswerBytes = Math.min(FULL_ANSWER_BYTES, MAX_TOTAL_DELAYED_BYTES / Math.max(1, streamCount));
-        maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES / Math.max(1, streamCount);
+    void setStreamCount(int value) {
+        streamCount = value;
+        divideTotalBytes();
+    }
+
+    void setMaxTotalBytes(long value) {
+        int newBytes = (int) Math.min(MAX_USEFUL_TOTAL_BYTES, value);
+        if (newBytes != maxTotalBytes) {
+            maxTotalBytes = newBytes;
+            divideTotalBytes();
+        }
+    }
+
+    /** A shard can have 10,000 streams. Each gets an equal part: two thirds for delayed replies, and one for its array. */
+    private void divideTotalBytes() {
+        maxRetainedBytes = maxTotalBytes / 3 / Math.max(1, streamCount);
+        fullAnswerBytes = Math.min(FULL_ANSWER_BYTES, 2 * maxRetainedBytes);
     }
 
     void setPosition(HistoryPosition value) {

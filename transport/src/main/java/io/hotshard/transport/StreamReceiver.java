@@ -87,6 +87,11 @@ public final class StreamReceiver<C extends StreamConnection> {
         totals.maxQueuedBytes = maxQueuedBytes;
     }
 
+    /** Bounds the replies that wait for their answer, together with the arrays that the streams keep for them. */
+    public void setMaxAnswerBytes(long maxAnswerBytes) {
+        answers.setMaxTotalBytes(maxAnswerBytes);
+    }
+
     /** Sets the usual time between two commits. */
     public void setIntervalNs(long intervalNs) {
         answers.setIntervalNs(intervalNs);

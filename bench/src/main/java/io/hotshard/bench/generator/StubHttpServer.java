@@ -5,7 +5,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.net.Transports;
-import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.http.FrontEndSchemas;
 import io.hotshard.server.http.FunctionRoutes;
@@ -40,8 +40,8 @@ final class StubHttpServer implements AutoCloseable {
                         () -> 0,
                         new HttpCallMonitor())
                 .addTo(router);
-        HttpAdmission admission = new HttpAdmission(
-                new ConnectionLimit(Integer.MAX_VALUE), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));
+        HttpAdmission admission =
+                new HttpAdmission(new ConnectionLimit(Integer.MAX_VALUE), MemoryBudget.createDefault());
         Channel listener = new ServerBootstrap()
                 .group(loops)
                 .channel(Transports.getServerChannelType())

@@ -4,6 +4,8 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.RelayedConnection;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameDispatcher implements PeerNetwork {
     private final int nodeId;
+    private final long relayHeapBytes;
     private final NodeTransport transport;
     private final FrameRouter router;
     private final Supplier<Catalog> catalog;
@@ -38,12 +41,14 @@ public final class FrameDispatcher implements PeerNetwork {
     public FrameDispatcher(
             int nodeId,
             int relayFramesPerSecond,
+            HeapBudget heap,
             NodeTransport transport,
             FrameRouter router,
             Supplier<Catalog> catalog,
             Clock clock,
             RandomGenerator random) {
         this.nodeId = nodeId;
+        this.relayHeapBytes = heap.getLimitBytes(HeapPool.RELAYS);
         this.transport = transport;
         this.router = router;
         this.catalog = catalog;
@@ -163,6 +168,11 @@ public final class FrameDispatcher implements PeerNetwork {
         @Override
         public Driver createPeerDriver(LongSupplier poll) {
             return transport.createPeerDriver(poll);
+        }
+
+        @Override
+        public long getHeapLimitBytes() {
+            return relayHeapBytes;
         }
 
         @Override

@@ -7,6 +7,8 @@ import io.hotshard.cluster.RelayedConnection;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.FrameType;
@@ -14,7 +16,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +40,17 @@ public final class FrameRouter {
         void handleMalformedFrame(@Nullable ClientConnection source, MalformedDataException error);
     }
 
-    private record Route(ReplicaLifecycle replica, AtomicLong queuedClientBytes, AtomicLong queuedPeerBytes) {}
+    private record Route(
+            ReplicaLifecycle replica, HandOffLimit.Account clientFrames, HandOffLimit.Account peerFrames) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameRouter.class);
-    private static final long MAX_QUEUED_CLIENT_BYTES = 16L * Frames.MAX_CLIENT_FRAME_BYTES;
-    private static final long MAX_QUEUED_PEER_BYTES = 2L * Frames.MAX_NODE_FRAME_BYTES;
-    /** A node with more replicas divides the bounds of this many among them. */
-    private static final int MAX_UNDIVIDED_REPLICA_COUNT = 4;
-    /** The heap that a queued frame occupies besides its content. */
-    private static final int FRAME_OVERHEAD_BYTES = 64;
 
     private static final int OVERLOAD_RETRY_DELAY_MS = 10;
 
     private final int nodeId;
-    private final AtomicLong queuedControlBytes = new AtomicLong();
+    private final HandOffLimit clientLimit;
+    private final HandOffLimit peerLimit;
+    private final HandOffLimit.Account controlFrames;
     private final DroppedFrames droppedFrames = new DroppedFrames();
     private final MalformedFrameHandler malformedFrames;
     private final ControlReceiver control;
@@ -61,8 +60,11 @@ public final class FrameRouter {
 
     private volatile List<ReplicaLifecycle> replicas = List.of();
 
-    public FrameRouter(int nodeId, ControlReceiver control, MalformedFrameHandler malformedFrames) {
+    public FrameRouter(int nodeId, HeapBudget heap, ControlReceiver control, MalformedFrameHandler malformedFrames) {
         this.nodeId = nodeId;
+        this.clientLimit = new HandOffLimit(heap.getLimitBytes(HeapPool.RECEIVED_CLIENT_FRAMES));
+        this.peerLimit = new HandOffLimit(heap.getLimitBytes(HeapPool.RECEIVED_PEER_FRAMES));
+        this.controlFrames = peerLimit.openAccount();
         this.control = control;
         this.malformedFrames = malformedFrames;
     }
@@ -80,12 +82,15 @@ public final class FrameRouter {
             throw new IllegalStateException(
                     "nodeId=" + nodeId + " already has a replica of shardId=" + replica.getShardId());
         }
-        changeRoutes(
-                routes -> routes.put(replica.getShardId(), new Route(replica, new AtomicLong(), new AtomicLong())));
+        Route route = new Route(replica, clientLimit.openAccount(), peerLimit.openAccount());
+        changeRoutes(routes -> routes.put(replica.getShardId(), route));
     }
 
     void removeReplica(int shardId) {
+        Route route = Objects.requireNonNull(findRoute(shardId));
         changeRoutes(routes -> routes.remove(shardId));
+        route.clientFrames().close();
+        route.peerFrames().close();
     }
 
     /** Returns the replicas in the order of their shard IDs. */
@@ -139,13 +144,13 @@ public final class FrameRouter {
             Route route, ClientConnection connection, byte[] frame, Consumer<ShardReplica> input) {
         if (route.replica().getDriver().isCurrentThread()) {
             deliverClientInput(route.replica(), connection, frame, input);
-        } else if (reserveBytes(route.queuedClientBytes(), frame, MAX_QUEUED_CLIENT_BYTES)) {
+        } else if (route.clientFrames().tryChargeFrame(frame)) {
             route.replica().getDriver().executeBeforePoll(() -> {
-                releaseBytes(route.queuedClientBytes(), frame);
+                route.clientFrames().releaseFrame(frame);
                 deliverClientInput(route.replica(), connection, frame, input);
             });
         } else {
-            String message = route.queuedClientBytes() + " bytes of calls wait for the shard's thread";
+            String message = route.clientFrames().getQueuedBytes() + " bytes of calls wait for the shard's thread";
             CallError error = new CallError(
                     ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, OVERLOAD_RETRY_DELAY_MS, Frames.NO_NODE, 0);
             connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
@@ -167,12 +172,12 @@ public final class FrameRouter {
         if (route == null) {
             if (Frames.getType(frame) != FrameType.CONTROL) {
                 droppedFrames.countFrames(DroppedFrames.Reason.NO_REPLICA, 1);
-            } else if (reservePeerBytes(queuedControlBytes, frame)) {
-                control.receiveControlFrame(senderNodeId, frame, () -> releaseBytes(queuedControlBytes, frame));
+            } else if (tryChargePeerFrame(controlFrames, frame)) {
+                control.receiveControlFrame(senderNodeId, frame, () -> controlFrames.releaseFrame(frame));
             }
-        } else if (reservePeerBytes(route.queuedPeerBytes(), frame)) {
+        } else if (tryChargePeerFrame(route.peerFrames(), frame)) {
             route.replica().getDriver().executeTask(() -> {
-                releaseBytes(route.queuedPeerBytes(), frame);
+                route.peerFrames().releaseFrame(frame);
                 deliverPeerFrame(route.replica(), senderNodeId, source, frame);
             });
         }
@@ -229,24 +234,11 @@ public final class FrameRouter {
         routesByShardId = routes;
     }
 
-    private boolean reservePeerBytes(AtomicLong queuedBytes, byte[] frame) {
-        boolean isReserved = reserveBytes(queuedBytes, frame, MAX_QUEUED_PEER_BYTES);
-        if (!isReserved) {
+    private boolean tryChargePeerFrame(HandOffLimit.Account account, byte[] frame) {
+        boolean isCharged = account.tryChargeFrame(frame);
+        if (!isCharged) {
             droppedFrames.countFrames(DroppedFrames.Reason.RECEIVE_QUEUE_FULL, 1);
         }
-        return isReserved;
-    }
-
-    private boolean reserveBytes(AtomicLong queuedBytes, byte[] frame, long maxBytes) {
-        int replicaCount = Math.max(MAX_UNDIVIDED_REPLICA_COUNT, replicas.size());
-        if (queuedBytes.get() * replicaCount >= maxBytes * MAX_UNDIVIDED_REPLICA_COUNT) {
-            return false;
-        }
-        queuedBytes.addAndGet((long) frame.length + FRAME_OVERHEAD_BYTES);
-        return true;
-    }
-
-    private static void releaseBytes(AtomicLong queuedBytes, byte[] frame) {
-        queuedBytes.addAndGet(-((long) frame.length + FRAME_OVERHEAD_BYTES));
+        return isCharged;
     }
 }

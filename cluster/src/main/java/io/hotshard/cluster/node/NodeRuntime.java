@@ -13,7 +13,6 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
-import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.Frames;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +32,12 @@ import org.jspecify.annotations.Nullable;
  * apart from the methods of {@link NodeHost} and those that name the agent's thread.
  */
 public final class NodeRuntime implements NodeHost {
+    /** A repair or an isolation can give a running node further replicas. */
+    private static final int SPARE_REPLICA_COUNT = 2;
+
     private final NodeOptions options;
     private final NodePlatform platform;
-    private final HeapBudget heapBudget;
+    private final MemoryBudget memoryBudget;
     private final DiskBudget diskBudget = new DiskBudget();
     private final RowMemoryBudget rowBudget;
     private final FrameRouter router;
@@ -50,27 +53,35 @@ public final class NodeRuntime implements NodeHost {
     private volatile List<HotPartitions> hotPartitions = List.of();
 
     /** Blocks, to read the agent's files. No replica opens before the first {@link #pollAgent}. */
-    public NodeRuntime(
-            NodeOptions options, Catalog catalog, HeapBudget heapBudget, NodePlatform platform, NodeTransport transport)
+    public NodeRuntime(NodeOptions options, Catalog catalog, NodePlatform platform, NodeTransport transport)
             throws IOException {
         this.options = options;
         this.catalog = catalog;
-        this.heapBudget = heapBudget;
         this.platform = platform;
         rowBudget = new RowMemoryBudget(options.controlOptions().rowMemoryBytes());
-        router = new FrameRouter(options.nodeId(), this::receiveControlFrame, transport::handleMalformedFrame);
+        RandomGenerator relayRandom = platform.createRandom(Frames.NO_SHARD);
+        ShardEnvironment environment = new ShardEnvironment(
+                transport, platform.getAgentDisk(), platform.getClock(), platform.createRandom(Frames.NO_SHARD));
+        agent = new NodeAgent(options.nodeId(), options.initialState(), options.controlOptions(), environment, this);
+        state = agent.getState();
+        memoryBudget = platform.createMemoryBudget(
+                state.getShardsOnNode(options.nodeId()).size() + SPARE_REPLICA_COUNT);
+        router = new FrameRouter(
+                options.nodeId(), memoryBudget.heap(), this::receiveControlFrame, transport::handleMalformedFrame);
         dispatcher = new FrameDispatcher(
                 options.nodeId(),
                 options.relayFramesPerSecond(),
+                memoryBudget.heap(),
                 transport,
                 router,
                 this::getCatalog,
                 platform.getClock(),
-                platform.createRandom(Frames.NO_SHARD));
-        ShardEnvironment environment = createEnvironment(Frames.NO_SHARD, platform.getAgentDisk());
-        agent = new NodeAgent(options.nodeId(), options.initialState(), options.controlOptions(), environment, this);
-        state = agent.getState();
+                relayRandom);
         dispatcher.updateDirectory(state.getDirectory());
+    }
+
+    public MemoryBudget getMemoryBudget() {
+        return memoryBudget;
     }
 
     public FrameDispatcher getDispatcher() {
@@ -261,7 +272,7 @@ public final class NodeRuntime implements NodeHost {
                 platform.getClock(),
                 platform.createRandom(shardId),
                 diskBudget,
-                heapBudget,
+                memoryBudget.heap(),
                 platform.findDecoderThread());
     }
 

@@ -107,6 +107,11 @@ final class RelayFuzzTest implements RelayHost {
     }
 
     @Override
+    public long getHeapLimitBytes() {
+        return 24L << 20;
+    }
+
+    @Override
     public Catalog getCatalog() {
         return new Catalog(new Application() {
             @Override

@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * for each account.
  */
 public final class HeapBudget {
-    /** The server's default -Xmx, for tests and simulations, which must not depend on their own JVM. */
-    public static final long DEFAULT_HEAP_BYTES = 1L << 30;
+    /** About the budget of a server's default heap, for tests and simulations, which must not depend on their own JVM. */
+    public static final long DEFAULT_BYTES = 690L << 20;
 
     static final class PoolUsage {
         final long limitBytes;
@@ -29,10 +29,10 @@ public final class HeapBudget {
 
     private final Map<HeapPool, PoolUsage> usageByPool = new EnumMap<>(HeapPool.class);
 
-    /** Sizes each pool for a process whose maximum heap is heapBytes. */
-    public HeapBudget(long heapBytes) {
+    /** Divides budgetBytes among the pools. */
+    public HeapBudget(long budgetBytes) {
         for (HeapPool pool : HeapPool.values()) {
-            usageByPool.put(pool, new PoolUsage(pool.computeLimitBytes(heapBytes)));
+            usageByPool.put(pool, new PoolUsage(pool.computeLimitBytes(budgetBytes)));
         }
     }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class HeapBudgetTest {
     private static final int UNIT_BYTES = 100_000;
 
-    private final HeapBudget budget = new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES);
+    private final HeapBudget budget = new HeapBudget(HeapBudget.DEFAULT_BYTES);
     private final long limitBytes = budget.getLimitBytes(BATCHES);
 
     @Test

@@ -1,10 +1,8 @@
 package io.hotshard.server.config;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.transport.relay.RelayRouter;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -106,15 +104,11 @@ public enum Setting {
     }
 
     private static long computeRowMemoryBytes() {
-        return computeRowMemoryBytes(getMachineMemoryBytes());
+        return computeRowMemoryBytes(JvmMemory.readMachineBytes());
     }
 
     private static long computeResultMemoryBytes() {
-        return computeResultMemoryBytes(getMachineMemoryBytes());
-    }
-
-    private static long getMachineMemoryBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return computeResultMemoryBytes(JvmMemory.readMachineBytes());
     }
 
     /** The results of four replicas must fit in what the rows, a full heap and the JVM leave. */

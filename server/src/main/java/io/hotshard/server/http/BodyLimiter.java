@@ -3,6 +3,7 @@ package io.hotshard.server.http;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BodyLimiter extends ChannelDuplexHandler {
     static final int MAX_SMALL_BODY_BYTES = 8 * 1024;
-    static final int MAX_LARGE_BODY_COUNT = 64;
+    static final int MAX_LARGE_BODY_COUNT = MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT;
 
     private final HttpRouter router;
     private @Nullable String authorization;

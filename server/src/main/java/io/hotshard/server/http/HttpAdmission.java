@@ -3,7 +3,7 @@ package io.hotshard.server.http;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
-import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.server.net.ConnectionLimit;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -19,8 +19,8 @@ public final class HttpAdmission {
     private final AtomicInteger activeRequestCount = new AtomicInteger();
     private volatile boolean stopped;
 
-    public HttpAdmission(ConnectionLimit connections, HeapBudget heapBudget) {
-        this.memory = new HttpMemory(heapBudget);
+    public HttpAdmission(ConnectionLimit connections, MemoryBudget budget) {
+        this.memory = new HttpMemory(budget);
         this.connections = connections;
     }
 

@@ -3,8 +3,9 @@ package io.hotshard.server.http;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.cluster.node.MemoryBudget;
+import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.heap.HeapAccount;
-import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.net.UnsentByteLimit;
@@ -16,9 +17,9 @@ final class HttpMemory {
     private final UnsentByteLimit responses;
     private final long maxRequestBytes;
 
-    HttpMemory(HeapBudget budget) {
-        this.requests = budget.openAccount(HeapPool.HTTP_REQUESTS);
-        this.responses = new UnsentByteLimit(budget.getLimitBytes(HeapPool.HTTP_RESPONSES));
+    HttpMemory(MemoryBudget budget) {
+        this.requests = budget.heap().openAccount(HeapPool.HTTP_REQUESTS);
+        this.responses = new UnsentByteLimit(budget.getLimitBytes(SocketPool.HTTP_RESPONSES));
         this.maxRequestBytes = budget.getLimitBytes(HeapPool.HTTP_REQUESTS);
     }
 

@@ -3,7 +3,8 @@ package io.hotshard.server.node;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.client.net.FrameDecoder;
 import io.hotshard.cluster.node.FrameDispatcher;
-import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.cluster.node.MemoryBudget;
+import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -24,13 +25,7 @@ import java.util.concurrent.TimeUnit;
  * Decides from its HELLO whether an accepted connection is a client's or a peer's. Thread-safe.
  */
 final class Authenticator {
-    /** Most unsent bytes are in direct memory, so a larger heap is no reason to hold more. */
-    private static final long MAX_UNSENT_BYTES = 80L << 20;
-
-    /** What the queues of two leaders accept by default. */
-    private static final long MAX_PARTIAL_FRAME_BYTES = 96L << 20;
-
-    private final PartialFrameLimit partialFrameLimit = new PartialFrameLimit(MAX_PARTIAL_FRAME_BYTES);
+    private final PartialFrameLimit partialFrameLimit;
     private final NodeIdentity identity;
     private final Credentials credentials;
     private final SecretProof secretProof;
@@ -42,7 +37,7 @@ final class Authenticator {
     private final ConnectionLimit clientLimit;
     private final UnsentByteLimit unsentByteLimit;
 
-    Authenticator(NodeConfig config, ServerPlatform platform, HeapBudget heapBudget) {
+    Authenticator(NodeConfig config, ServerPlatform platform) {
         this.identity = config.getIdentity();
         this.credentials = config.credentials();
         this.secretProof = new SecretProof(config);
@@ -51,8 +46,11 @@ final class Authenticator {
         this.dispatcher = platform.getRuntime().getDispatcher();
         this.directoryPublisher = platform.getDirectoryPublisher();
         this.peers = platform.getPeers();
-        this.unsentByteLimit =
-                new UnsentByteLimit(Math.min(MAX_UNSENT_BYTES, heapBudget.getLimitBytes(HeapPool.CLIENT_REPLIES)));
+        MemoryBudget budget = platform.getRuntime().getMemoryBudget();
+        this.partialFrameLimit = new PartialFrameLimit(budget.getLimitBytes(SocketPool.PARTIAL_FRAMES));
+        // An unsent frame is on the heap until its socket's loop copies it to direct memory.
+        this.unsentByteLimit = new UnsentByteLimit(Math.min(
+                budget.getLimitBytes(HeapPool.CLIENT_REPLIES), budget.getLimitBytes(SocketPool.CLIENT_REPLIES)));
         this.clientLimit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
     }
 

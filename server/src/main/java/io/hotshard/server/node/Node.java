@@ -18,7 +18,6 @@ import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.cluster.node.SettingListener;
-import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
 import io.hotshard.server.application.ExecutionGuard;
@@ -76,19 +75,18 @@ public final class Node implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.warmingUp = warmingUp;
-        HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
         this.loops = new NodeLoops(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
         try {
-            this.platform = new ServerPlatform(name, config, data, loops, tls, catalog, heapBudget, warmingUp);
+            this.platform = new ServerPlatform(name, config, data, loops, tls, catalog, warmingUp);
         } catch (IOException | RuntimeException e) {
             loops.stopLoops();
             throw e;
         }
         this.runtime = platform.getRuntime();
         this.peers = platform.getPeers();
-        this.authenticator = new Authenticator(config, platform, heapBudget);
+        this.authenticator = new Authenticator(config, platform);
         this.httpAdmission = new HttpAdmission(
-                new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), heapBudget);
+                new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), runtime.getMemoryBudget());
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
     }
 

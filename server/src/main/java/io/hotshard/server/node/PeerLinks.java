@@ -7,8 +7,11 @@ import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.NodeTransport;
+import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
@@ -20,13 +23,13 @@ import io.hotshard.transport.relay.RelayHost;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,15 +39,14 @@ import org.slf4j.LoggerFactory;
 
 /** The links from this node to all others. Thread-safe. */
 final class PeerLinks implements NodeTransport {
-    private static final long MAX_HANDED_OFF_BYTES = 4L * Frames.MAX_NODE_FRAME_BYTES;
+    /** The parts that the node's runtime creates after these links. */
+    private record Attachment(FrameDispatcher dispatcher, PeerSendLimit sendLimit, long maxHandedOffBytes) {}
 
     private final AtomicLong handedOffBytes = new AtomicLong();
-    private final PeerSendLimit sendLimit = new PeerSendLimit();
     private final int nodeId;
     private final LocalProcess process;
     private final NodeLoop loop;
     private final NodeLoop clientLoop;
-    private final Supplier<FrameDispatcher> dispatcher;
     private final PeerDialer dialer;
     private final InjectedFaults faults;
     private final Logger logger;
@@ -53,22 +55,25 @@ final class PeerLinks implements NodeTransport {
     /** Completes on the peer loop once the links have their addresses. */
     private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
-    /** dispatcher is not called during the construction, since the dispatcher is created with these links. */
-    PeerLinks(
-            String nodeName,
-            NodeConfig config,
-            @Nullable NodeTls tls,
-            NodeLoops loops,
-            Supplier<FrameDispatcher> dispatcher,
-            InjectedFaults faults) {
+    private volatile @Nullable Attachment attachment;
+
+    PeerLinks(String nodeName, NodeConfig config, @Nullable NodeTls tls, NodeLoops loops, InjectedFaults faults) {
+
         this.nodeId = config.nodeId();
         this.process = new LocalProcess(config);
         this.loop = loops.getPeerLoop();
         this.clientLoop = loops.getClientLoops().getFirst();
-        this.dispatcher = dispatcher;
         this.faults = faults;
         this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
         this.dialer = new PeerDialer(config, tls, loop, process, InetAddress::getAllByName);
+    }
+
+    /** Must precede all frames and connections. */
+    void attachDispatcher(FrameDispatcher dispatcher, MemoryBudget budget) {
+        attachment = new Attachment(
+                dispatcher,
+                new PeerSendLimit(budget.getLimitBytes(SocketPool.PEER_SENDS)),
+                budget.getLimitBytes(HeapPool.OUTGOING_PEER_FRAMES));
     }
 
     /**
@@ -148,9 +153,9 @@ final class PeerLinks implements NodeTransport {
             return sendToPeer(peerNodeId, frame);
         }
         if (Frames.getType(frame) == FrameType.RELAY) {
-            loop.execute(() -> dispatcher.get().receivePeerFrame(nodeId, null, frame));
+            loop.execute(() -> getAttachment().dispatcher().receivePeerFrame(nodeId, null, frame));
         } else {
-            dispatcher.get().queueLocalFrame(frame);
+            getAttachment().dispatcher().queueLocalFrame(frame);
         }
         return true;
     }
@@ -163,7 +168,7 @@ final class PeerLinks implements NodeTransport {
     private boolean sendToPeer(int peerNodeId, byte[]... parts) {
         PeerLink link = links.get(peerNodeId);
         if (link != null && link.isCongested(Frames.countBytes(parts))) {
-            dispatcher.get().getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
+            getAttachment().dispatcher().getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
             return false;
         }
         if (!loop.isCurrentThread()) {
@@ -175,8 +180,8 @@ final class PeerLinks implements NodeTransport {
 
     /** A link sees no frame that waits for the peer loop, so those have a bound of their own, for all peers together. */
     private boolean handOffFrame(int peerNodeId, byte[][] parts) {
-        if (handedOffBytes.get() >= MAX_HANDED_OFF_BYTES) {
-            dispatcher.get().getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
+        if (handedOffBytes.get() >= getAttachment().maxHandedOffBytes()) {
+            getAttachment().dispatcher().getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
             return false;
         }
         int frameBytes = Frames.countBytes(parts);
@@ -208,6 +213,10 @@ final class PeerLinks implements NodeTransport {
         }
     }
 
+    private Attachment getAttachment() {
+        return Objects.requireNonNull(attachment);
+    }
+
     private PeerLink getLink(int peerNodeId) {
         PeerLink link = links.get(peerNodeId);
         if (link == null) {
@@ -216,8 +225,8 @@ final class PeerLinks implements NodeTransport {
                     peerNodeId,
                     loop,
                     dialer,
-                    dispatcher.get(),
-                    sendLimit,
+                    getAttachment().dispatcher(),
+                    getAttachment().sendLimit(),
                     faults,
                     PeerLink.IDLE_CHECK_INTERVAL_MS,
                     logger);

@@ -7,18 +7,24 @@ import java.util.concurrent.atomic.AtomicLong;
  * peers converge to equal shares and leave capacity for the others. Thread-safe.
  */
 final class PeerSendLimit {
-    /** The total can exceed this by one frame, and by RESERVED_BYTES for each peer. */
-    static final long MAX_TOTAL_BYTES = 128L << 20;
 
     /** Each peer can always use this much, so that its heartbeats and acknowledgements do not depend on other peers. */
     static final int RESERVED_BYTES = 64 * 1024;
 
-    /** A peer's threshold is the unused part of this, but at least MIN_THRESHOLD_BYTES. */
-    static final long SHARED_BYTES = MAX_TOTAL_BYTES / 4 * 3;
-
     private static final long MIN_THRESHOLD_BYTES = 1 << 20;
 
+    private final long maxTotalBytes;
+
+    /** A peer's threshold is the unused part of this, but at least MIN_THRESHOLD_BYTES. */
+    private final long sharedBytes;
+
     private final AtomicLong totalBytes = new AtomicLong();
+
+    /** The total can exceed maxTotalBytes by one frame, and by RESERVED_BYTES for each peer. */
+    PeerSendLimit(long maxTotalBytes) {
+        this.maxTotalBytes = maxTotalBytes;
+        this.sharedBytes = maxTotalBytes / 4 * 3;
+    }
 
     Account openAccount() {
         return new Account();
@@ -34,8 +40,8 @@ final class PeerSendLimit {
             long peerBytes = unsentBytes.get();
             long nodeBytes = totalBytes.get();
             return peerBytes + frameBytes <= RESERVED_BYTES
-                    || (nodeBytes < MAX_TOTAL_BYTES
-                            && peerBytes < Math.max(SHARED_BYTES - nodeBytes, MIN_THRESHOLD_BYTES));
+                    || (nodeBytes < maxTotalBytes
+                            && peerBytes < Math.max(sharedBytes - nodeBytes, MIN_THRESHOLD_BYTES));
         }
 
         /** Charges deltaBytes, or releases them if negative. */

@@ -7,12 +7,14 @@ import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.NodeOptions;
 import io.hotshard.cluster.node.NodePlatform;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaDriver;
-import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.Clock;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.JvmMemory;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -59,7 +61,6 @@ final class ServerPlatform implements NodePlatform {
             NodeLoops loops,
             @Nullable NodeTls tls,
             Catalog catalog,
-            HeapBudget heapBudget,
             BooleanSupplier warmingUp)
             throws IOException {
         this.name = name;
@@ -67,14 +68,15 @@ final class ServerPlatform implements NodePlatform {
         this.loops = loops;
         this.warmingUp = warmingUp;
         decoderPool = DecoderPool.createPool(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
-        peers = new PeerLinks(name, config, tls, loops, () -> getRuntime().getDispatcher(), faults);
+        peers = new PeerLinks(name, config, tls, loops, faults);
         cpuMeter = new CpuMeter(
                 config.getIntSetting(Setting.EVENT_LOOP_COUNT),
                 !NodeAddress.isLoopbackHost(config.getAddress().host()));
         agentThread = new AgentThread(name + "-agent", () -> getRuntime().pollAgent());
         agentDisk = new ThreadDisk(
                 data.openAgentFiles(), name + "-agent", agentThread::executeTask, FatalFailures::reportFailure);
-        runtime = new NodeRuntime(createOptions(config), catalog, heapBudget, this, peers);
+        runtime = new NodeRuntime(createOptions(config), catalog, this, peers);
+        peers.attachDispatcher(runtime.getDispatcher(), runtime.getMemoryBudget());
         directoryPublisher = new DirectoryPublisher(
                 runtime.getDispatcher(), runtime.getState().getDirectory());
     }
@@ -125,6 +127,15 @@ final class ServerPlatform implements NodePlatform {
     @Override
     public RandomGenerator createRandom(int shardId) {
         return new SplittableRandom(SEEDS.nextLong());
+    }
+
+    @Override
+    public MemoryBudget createMemoryBudget(int replicaCount) {
+        try {
+            return MemoryBudget.deriveBudget(JvmMemory.readSizes(), replicaCount);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException(String.valueOf(e.getMessage()));
+        }
     }
 
     @Override

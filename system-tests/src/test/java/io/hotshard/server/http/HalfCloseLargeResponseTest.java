@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.hotshard.client.net.Transports;
-import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.net.ConnectionLimit;
@@ -74,8 +74,7 @@ final class HalfCloseLargeResponseTest {
     }
 
     private Channel startListener(EventLoopGroup group, HttpRouter router, int writeSpinCount) {
-        HttpAdmission admission =
-                new HttpAdmission(new ConnectionLimit(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));
+        HttpAdmission admission = new HttpAdmission(new ConnectionLimit(1), MemoryBudget.createDefault());
         return new ServerBootstrap()
                 .group(group)
                 .channel(Transports.getServerChannelType())

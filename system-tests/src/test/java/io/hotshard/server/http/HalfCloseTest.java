@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.client.net.Transports;
-import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.net.ConnectionLimit;
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,8 +32,7 @@ class HalfCloseTest {
                 Access.PUBLIC,
                 _ -> new CompletableFuture<ApiResponse>()
                         .completeOnTimeout(ApiResponse.createJson(1), 200, TimeUnit.MILLISECONDS));
-        HttpAdmission admission =
-                new HttpAdmission(new ConnectionLimit(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));
+        HttpAdmission admission = new HttpAdmission(new ConnectionLimit(1), MemoryBudget.createDefault());
         EventLoopGroup group = Transports.createEventLoopGroup(1, "http");
         try (Socket socket = new Socket()) {
             Channel listener = new ServerBootstrap()

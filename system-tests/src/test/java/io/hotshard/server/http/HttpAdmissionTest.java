@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.node.MemoryBudget;
+import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.NodeIdentity;
@@ -32,7 +34,7 @@ class HttpAdmissionTest {
     private static final int LARGE_RESULT_BYTES = 64 * 1024;
 
     private final HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
-    private final HeapBudget budget = new HeapBudget(32 << 20);
+    private final MemoryBudget budget = new MemoryBudget(new HeapBudget(32 << 20), 14 << 20);
     private final HttpAdmission admission = new HttpAdmission(new ConnectionLimit(10_000), budget);
     /** Every call of a batch ends with this. */
     private final CompletableFuture<byte[]> line = new CompletableFuture<>();
@@ -103,7 +105,7 @@ class HttpAdmissionTest {
         }
         line.complete(new byte[LARGE_RESULT_BYTES]);
         assertTrue(
-                stalledBytes > 0 && stalledBytes < budget.getLimitBytes(HeapPool.HTTP_RESPONSES),
+                stalledBytes > 0 && stalledBytes < budget.getLimitBytes(SocketPool.HTTP_RESPONSES),
                 "stalledBytes=" + stalledBytes);
         resultBytes = LARGE_RESULT_BYTES;
         assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
@@ -115,7 +117,7 @@ class HttpAdmissionTest {
         for (int index = 0; index < 200; index++) {
             createStalledPeer().sendRequest(SINGLE_CALL, "");
         }
-        assertTrue(stalledBytes < budget.getLimitBytes(HeapPool.HTTP_RESPONSES), "stalledBytes=" + stalledBytes);
+        assertTrue(stalledBytes < budget.getLimitBytes(SocketPool.HTTP_RESPONSES), "stalledBytes=" + stalledBytes);
         HttpPeer.Response dropped = createPeer().sendRequest(SINGLE_CALL, "");
         assertEquals(429, dropped.status());
         assertTrue(dropped.body().contains("UNKNOWN"), dropped.body());

@@ -2,7 +2,7 @@ package io.hotshard.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.net.ConnectionLimit;
 import io.netty.buffer.ByteBuf;
@@ -38,7 +38,7 @@ final class HttpPeer {
     }
 
     HttpPeer(HttpRouter router) {
-        this(router, new HttpAdmission(new ConnectionLimit(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES)));
+        this(router, new HttpAdmission(new ConnectionLimit(1), MemoryBudget.createDefault()));
     }
 
     HttpPeer(HttpRouter router, HttpAdmission admission) {

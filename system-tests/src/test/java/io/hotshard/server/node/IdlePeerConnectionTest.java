@@ -7,6 +7,7 @@ import io.hotshard.client.net.Transports;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.cluster.node.FrameRouter;
 import io.hotshard.cluster.node.NodeTransport;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.config.NodeConfig;
@@ -49,7 +50,7 @@ final class IdlePeerConnectionTest {
                     loop,
                     dialer,
                     createInactiveDispatcher(),
-                    new PeerSendLimit(),
+                    new PeerSendLimit(PeerSendLimitTest.MAX_TOTAL_BYTES),
                     new InjectedFaults(),
                     CHECK_INTERVAL_MS,
                     NOPLogger.NOP_LOGGER);
@@ -79,10 +80,12 @@ final class IdlePeerConnectionTest {
                 NodeTransport.class.getClassLoader(),
                 new Class<?>[] {NodeTransport.class},
                 (_, method, _) -> method.getReturnType() == RelayHost.Driver.class ? driver : null);
-        FrameRouter router = new FrameRouter(0, (_, _, _) -> {}, (_, _) -> {});
+        HeapBudget heap = new HeapBudget(HeapBudget.DEFAULT_BYTES);
+        FrameRouter router = new FrameRouter(0, heap, (_, _, _) -> {}, (_, _) -> {});
         return new FrameDispatcher(
                 0,
                 RelayRouter.DEFAULT_FRAMES_PER_SECOND,
+                heap,
                 transport,
                 router,
                 () -> null,

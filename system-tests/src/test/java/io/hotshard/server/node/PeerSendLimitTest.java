@@ -12,7 +12,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class PeerSendLimitTest {
     private static final int MIB = 1 << 20;
 
-    private final PeerSendLimit limit = new PeerSendLimit();
+    static final long MAX_TOTAL_BYTES = 128 * MIB;
+
+    private final PeerSendLimit limit = new PeerSendLimit(MAX_TOTAL_BYTES);
 
     @ParameterizedTest(name = "frameBytes={0}")
     @ValueSource(ints = {1024, MIB, Frames.MAX_NODE_FRAME_BYTES})
@@ -23,7 +25,7 @@ final class PeerSendLimitTest {
             totalBytes += fillAccount(limit.openAccount(), frameBytes);
         }
 
-        long maxBytes = PeerSendLimit.MAX_TOTAL_BYTES + frameBytes + (long) peerCount * PeerSendLimit.RESERVED_BYTES;
+        long maxBytes = MAX_TOTAL_BYTES + frameBytes + (long) peerCount * PeerSendLimit.RESERVED_BYTES;
         assertTrue(totalBytes <= maxBytes, "totalBytes=" + totalBytes);
         assertEquals(PeerSendLimit.RESERVED_BYTES, fillAccount(limit.openAccount(), 1024));
     }

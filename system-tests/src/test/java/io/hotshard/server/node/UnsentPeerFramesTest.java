@@ -35,7 +35,7 @@ final class UnsentPeerFramesTest {
             PeerDialer dialer = new PeerDialer(config, null, loop, new LocalProcess(config), InetAddress::getAllByName);
             dialer.stopDialing();
             FrameDispatcher dispatcher = IdlePeerConnectionTest.createInactiveDispatcher();
-            PeerSendLimit sendLimit = new PeerSendLimit();
+            PeerSendLimit sendLimit = new PeerSendLimit(PeerSendLimitTest.MAX_TOTAL_BYTES);
             List<Connection> connections = new ArrayList<>();
             List<PeerLink> links = new ArrayList<>();
             for (int peerNodeId = 1; peerNodeId <= PEER_COUNT; peerNodeId++) {
@@ -64,7 +64,9 @@ final class UnsentPeerFramesTest {
             loop.getEventLoop()
                     .submit(() -> connections.forEach(Connection::closeNow))
                     .get();
-            assertEquals(PeerSendLimit.SHARED_BYTES / 2, PeerSendLimitTest.fillAccount(sendLimit.openAccount(), 1024));
+            assertEquals(
+                    PeerSendLimitTest.MAX_TOTAL_BYTES / 4 * 3 / 2,
+                    PeerSendLimitTest.fillAccount(sendLimit.openAccount(), 1024));
         } finally {
             loop.stopLoop();
         }

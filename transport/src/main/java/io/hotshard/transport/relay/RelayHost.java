@@ -22,6 +22,9 @@ public interface RelayHost {
     /** Does the same for the thread that reads the frames of other nodes. */
     Driver createPeerDriver(LongSupplier poll);
 
+    /** Returns the bytes that the queues and answers of all relays of this node divide. */
+    long getHeapLimitBytes();
+
     /** Returns the current application, which gives the priority of each function. */
     Catalog getCatalog();
 

@@ -44,8 +44,9 @@ final class ShardRelay {
     private static final long DISMISSAL_NS = 1_000_000_000;
 
     private static final long REVIEW_INTERVAL_NS = 50_000_000;
-    private static final long MAX_QUEUED_BYTES = 16L << 20;
-    private static final long MAX_NODE_QUEUED_BYTES = 4 * MAX_QUEUED_BYTES;
+    /** The least share of the heap, however many relays a node has. */
+    private static final int MIN_SHARE_BYTES = 192 * 1024;
+
     private static final byte[] NO_REPLY =
             new CallError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, "the relay got no reply").encodeReply();
     private static final CallError NOT_FORWARDED =
@@ -84,7 +85,7 @@ final class ShardRelay {
         this.shardId = shardId;
         this.callKind = isAdministrator ? RelayFrame.Kind.ADMIN_CALLS : RelayFrame.Kind.CALLS;
         this.sessionId = sessionId;
-        this.receiver = new StreamReceiver<>(shardId, MAX_QUEUED_BYTES, context::isHighPriority);
+        this.receiver = new StreamReceiver<>(shardId, MIN_SHARE_BYTES, context::isHighPriority);
         this.forwardedCalls = new ForwardedCalls(receiver);
         this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls);
         this.exports = new ExportForwarder(shardId, forwardedCalls);
@@ -124,7 +125,9 @@ final class ShardRelay {
 
     /** relayCount is the number of shards for which this node relays. */
     void receiveCalls(StreamConnection client, byte[] frame, int relayCount, long nowNs) {
-        receiver.setMaxQueuedBytes(Math.min(MAX_QUEUED_BYTES, MAX_NODE_QUEUED_BYTES / relayCount));
+        long shareBytes = Math.max(MIN_SHARE_BYTES, context.host.getHeapLimitBytes() / relayCount);
+        receiver.setMaxQueuedBytes(shareBytes / 3 * 2);
+        receiver.setMaxAnswerBytes(shareBytes / 3);
         startWaitIfIdle(nowNs);
         receiver.offerFrame(client, frame, nowNs);
         detector.recordFrame(client, nowNs);

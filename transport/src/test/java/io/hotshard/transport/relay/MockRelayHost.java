@@ -56,6 +56,11 @@ final class MockRelayHost implements RelayHost, Clock {
     }
 
     @Override
+    public long getHeapLimitBytes() {
+        return 24L << 20;
+    }
+
+    @Override
     public Catalog getCatalog() {
         throw new AssertionError("only a HIGH frame needs the catalog");
     }

@@ -7,8 +7,10 @@ import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.cluster.node.FrameRouter;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.cluster.node.ReplicaLifecycle;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.server.config.ClusterConfig;
@@ -27,20 +29,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Passes frames of 1 MiB to a blocked loop, and counts those that wait for it. */
-final class HandOffLimitTest {
+final class BlockedLoopTest {
     private static final int FRAME_BYTES = 1 << 20;
     private static final int FRAME_COUNT = 2048;
     private static final int REPLICA_COUNT = 32;
-    private static final int MAX_QUEUED_FRAME_COUNT = 256;
 
     private final NodeLoops loops = new NodeLoops("test", 1);
     private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
-    private final FrameRouter router = new FrameRouter(0, (_, _, _) -> {}, (_, _) -> {});
-    private final PeerLinks peers =
-            new PeerLinks("test", createConfig(), null, loops, () -> this.dispatcher, new InjectedFaults());
+    private final MemoryBudget budget = MemoryBudget.createDefault();
+    private final FrameRouter router = new FrameRouter(0, budget.heap(), (_, _, _) -> {}, (_, _) -> {});
+    private final PeerLinks peers = new PeerLinks("test", createConfig(), null, loops, new InjectedFaults());
     private final FrameDispatcher dispatcher = new FrameDispatcher(
             0,
             RelayRouter.DEFAULT_FRAMES_PER_SECOND,
+            budget.heap(),
             peers,
             router,
             () -> null,
@@ -49,6 +51,7 @@ final class HandOffLimitTest {
 
     @BeforeEach
     void blockLoop() {
+        peers.attachDispatcher(dispatcher, budget);
         loops.getPeerLoop().execute(testEnd::join);
     }
 
@@ -76,7 +79,7 @@ final class HandOffLimitTest {
             }
         }
 
-        assertQueuedFramesBounded(DroppedFrames.Reason.RECEIVE_QUEUE_FULL);
+        assertQueuedFramesBounded(DroppedFrames.Reason.RECEIVE_QUEUE_FULL, HeapPool.RECEIVED_PEER_FRAMES);
     }
 
     @Test
@@ -87,12 +90,13 @@ final class HandOffLimitTest {
             peers.sendFrame(1 + count % REPLICA_COUNT, frame);
         }
 
-        assertQueuedFramesBounded(DroppedFrames.Reason.SEND_QUEUE_FULL);
+        assertQueuedFramesBounded(DroppedFrames.Reason.SEND_QUEUE_FULL, HeapPool.OUTGOING_PEER_FRAMES);
     }
 
-    private void assertQueuedFramesBounded(DroppedFrames.Reason reason) {
+    private void assertQueuedFramesBounded(DroppedFrames.Reason reason, HeapPool pool) {
+        long maxQueuedCount = budget.getLimitBytes(pool) / FRAME_BYTES + REPLICA_COUNT;
         long queuedCount = FRAME_COUNT - dispatcher.getDroppedFrames().getFrameCount(reason);
-        assertTrue(queuedCount > 0 && queuedCount <= MAX_QUEUED_FRAME_COUNT, "queuedCount=" + queuedCount);
+        assertTrue(queuedCount > 0 && queuedCount <= maxQueuedCount, "queuedCount=" + queuedCount);
     }
 
     private static NodeConfig createConfig() {
