@@ -75,7 +75,16 @@ final class LegacyLookupScenarioTest implements LegacyResults {
 
     @Test
     void cancelsAttemptThatAwaitsItsLookup() {
-        upgradeTo(TallyApplication.createCatalog(1));
+        assertCancelsAttemptDuringLookup(DECLARED);
+    }
+
+    @Test
+    void cancelsAttemptThatAwaitsItsLookupBeforeItsHomeRecord() {
+        assertCancelsAttemptDuringLookup(TallyApplication.createCatalog(1));
+    }
+
+    private void assertCancelsAttemptDuringLookup(Catalog catalog) {
+        upgradeTo(catalog);
         Supplier<CallOutcome<Tally>> attempt = cluster.submitEntry(5, requestId);
         awaitLookup();
         Supplier<CallOutcome<Tally>> cancellation = cluster.submitCancellation(5, requestId);
