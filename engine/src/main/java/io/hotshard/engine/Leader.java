@@ -65,6 +65,7 @@ final class Leader {
     private final Replica replica;
     private final StreamReceiver<ClientConnection> queue;
     private final HeapAccount queueHeap;
+    private final HeapAccount answerHeap;
     private final long maxQueuedBytes;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
@@ -106,6 +107,7 @@ final class Leader {
         this.queue = queue;
         this.maxQueuedBytes = context.maxQueuedBytes();
         this.queueHeap = context.heap().openAccount(HeapPool.CALL_QUEUES);
+        this.answerHeap = context.heap().openAccount(HeapPool.ANSWERS);
         this.metadata = new ShardMetadata(
                 context.store().getRows(),
                 context.store().getResults(),
@@ -151,7 +153,8 @@ final class Leader {
                 loans::findOldestLoanId,
                 loans::cancelFences,
                 pipeline::runAfterCommit,
-                context.writeLimits()));
+                context.writeLimits(),
+                context.heap()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor);
         applySuspension();
@@ -272,6 +275,7 @@ final class Leader {
     /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */
     void runSlice(boolean canExecute) {
         queue.setMaxQueuedBytes(Math.min(maxQueuedBytes, queueHeap.getShareBytes()));
+        queue.setMaxAnswerBytes(answerHeap.getShareBytes());
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
         links.applyReceivedFrames(linkUser, nowNs);

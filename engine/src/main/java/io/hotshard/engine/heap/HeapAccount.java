@@ -71,6 +71,10 @@ public final class HeapAccount implements AutoCloseable {
         }
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     private void reportBytes() {
         pool.usedBytes.addAndGet(usedBytes - reportedBytes);
         reportedBytes = usedBytes;

@@ -12,9 +12,10 @@ public final class HeapAccounts {
         this.budget = budget;
     }
 
-    /** Opens an account, which closes when the leader steps down or its replica closes. */
+    /** Opens an account, which closes at the latest when the leader steps down or its replica closes. */
     public HeapAccount openAccount(HeapPool pool) {
         HeapAccount account = budget.openAccount(pool);
+        accounts.removeIf(HeapAccount::isClosed);
         accounts.add(account);
         return account;
     }

@@ -3,6 +3,7 @@ package io.hotshard.engine.move;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.WriteLimits;
+import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
@@ -29,4 +30,5 @@ public record MoveContext(
         ToLongFunction<ShardRange> oldestLoanId,
         Consumer<IntPredicate> fenceCanceller,
         Consumer<Runnable> afterCommit,
-        WriteLimits limits) {}
+        WriteLimits limits,
+        HeapAccounts heap) {}

@@ -3,6 +3,8 @@ package io.hotshard.engine.move;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.heap.HeapAccount;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.link.LazyMessage;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
@@ -23,7 +25,9 @@ final class RangeCopy {
     /** The scan also gets as many bytes as the changes have, so that it overtakes a range that grows at its end. */
     private static final long MAX_SCAN_AHEAD_BYTES = 1024 * 1024;
 
-    private static final long MAX_UNACKNOWLEDGED_BYTES = 64 * 1024 * 1024;
+    // The bounds of getThrottleBytes.
+    private static final long MIN_THROTTLE_BYTES = 1024 * 1024;
+    private static final long MAX_THROTTLE_BYTES = 16 * 1024 * 1024;
 
     /** Above the changes of one batch, unless it rewrites a hot row, and within a frame and a batch of the destination. */
     private static final int MAX_CHUNK_BYTES = Frames.MAX_NODE_FRAME_BYTES / 2;
@@ -63,6 +67,7 @@ final class RangeCopy {
     private final ResultStore results;
     private final ResultEpochs resultEpochs;
     private final RangeScan rowScan;
+    private final HeapAccount heap;
     private final BatchFormat stream = new BatchFormat();
     private final ArrayDeque<SentChunk> unacknowledgedChunks = new ArrayDeque<>();
     /** Null until the destination has accepted the move. */
@@ -88,6 +93,7 @@ final class RangeCopy {
         this.results = context.results();
         this.resultEpochs = context.ownership().getResultEpochs();
         this.rowScan = new RangeScan(effects.getRows(), range);
+        this.heap = context.heap().openAccount(HeapPool.RANGE_COPIES);
         this.lastProgressNs = nowNs;
     }
 
@@ -144,9 +150,15 @@ final class RangeCopy {
         return nowNs - lastProgressNs > (isAccepted() ? PROGRESS_TIMEOUT_NS : BEGIN_TIMEOUT_NS) || hasOverflowed();
     }
 
+    /** Returns the unacknowledged changes above which the range should pause. */
+    long getThrottleBytes() {
+        return Math.clamp(heap.getShareBytes() / 2, MIN_THROTTLE_BYTES, MAX_THROTTLE_BYTES);
+    }
+
     /** Returns whether the range changes faster than it can be copied. */
     boolean hasOverflowed() {
-        return unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES || stream.getLength() > MAX_CHUNK_BYTES;
+        long maxBytes = Math.max(heap.getShareBytes(), getThrottleBytes() + MAX_CHUNK_BYTES);
+        return unacknowledgedBytes > maxBytes || stream.getLength() > MAX_CHUNK_BYTES;
     }
 
     /** Returns whether the destination has committed the whole scan, so that only changes are in flight. */
@@ -179,6 +191,7 @@ final class RangeCopy {
     }
 
     void close() {
+        heap.close();
         effects.stopCopying();
         if (resultScan != null) {
             resultScan.close();

@@ -18,8 +18,6 @@ final class RangeFreeze {
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 5;
     private static final long RETRY_INTERVAL_NS = 1_000_000_000;
-    private static final long THROTTLE_START_BYTES = 16 * 1024 * 1024;
-    private static final long THROTTLE_END_BYTES = 12 * 1024 * 1024;
 
     private final RangeCopy copy;
     private final Ownership ownership;
@@ -67,7 +65,8 @@ final class RangeFreeze {
                 isHandoffDue = oldestLoanId.applyAsLong(copy.range) > lastOverdueLoanId;
                 nextHandoffAttemptNs = nowNs + RETRY_INTERVAL_NS;
             }
-            if (!isHandoffDue && copy.getChangeBytes() <= (frozen ? THROTTLE_END_BYTES : THROTTLE_START_BYTES)) {
+            long throttleBytes = copy.getThrottleBytes();
+            if (!isHandoffDue && copy.getChangeBytes() <= (frozen ? throttleBytes / 4 * 3 : throttleBytes)) {
                 endFreeze();
             } else if (!frozen) {
                 frozen = true;
