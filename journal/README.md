@@ -13,6 +13,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The call path](design/call-path.md)
 - [Call states, and the stages of the executor](design/call-states.md)
 - [Checkpoints](design/checkpoints.md)
+- [Clients echo the positions that they have seen](design/client-positions.md)
 - [The client](design/client.md)
 - [Record codecs](design/codecs.md)
 - [The collector of a node](design/collector.md)

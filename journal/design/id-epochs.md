@@ -46,6 +46,19 @@ So IDs can fall when no record of a later epoch survives. They repeat only if th
 there with correct clocks, but fell after a single recovery with wrong ones. `LostIdTest.repeatsEpochOfRecoveryThatNoNodeRecords` and
 `repeatsNoIdAfterLossOfTwoSuccessiveRecoveries` show both.
 
+## IDs in JSON
+IDs now exceed 2^53 after a recovery, and `JSON.parse` or `jq` would round one that is not an `@OpaqueId`. A node cannot tell which `long` is an ID.
+
+| Option | Result |
+|---|---|
+| Every `long` as a string | Not built. It breaks every caller that reads a balance. |
+| **A string only beyond 2^53 - 1**, as RFC 7493 recommends | Built, for HTTP results, `call` and `export`. A typed parser fails on it visibly, and can ask for numbers with a header. |
+| Also refusing such a number in arguments | Not built. The node reads it exactly, 64-bit numbers are documented, and a retry from before the upgrade must work. Fractions and exponents were already refused. |
+
+`LargeIntegers` filters the finished bytes, in 100 to 190 ns for a purchase's result. The TypeScript client has no schema at run time, so it could not tell such a string
+from text; it asks for numbers and parses them as `bigint`. The console shows no ID, and its partitions are strings. Ticketing only adds 1 to an ID, for a cursor.
+`bench churn --fault kill` passed its audit on a cluster at epoch 17.
+
 ## Changed tests
 Seven marks were removed from `LostIdTest`. The planted defect "a recovered owner reuses their IDs" removed a margin that only the last epoch
 still needs; five defects named "ID epochs" replace it.
