@@ -21,7 +21,7 @@ public final class InitialApplication {
 
     private InitialApplication() {}
 
-    static String encodeDescriptor(ApplicationDescriptor application) throws IOException {
+    public static String encodeDescriptor(ApplicationDescriptor application) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(compressed)) {
             output.write(Documents.encodeJson(application));

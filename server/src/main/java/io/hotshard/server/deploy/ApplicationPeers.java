@@ -26,6 +26,8 @@ final class ApplicationPeers {
     /** Enough that one is likely to be up. A node that misses a part fetches it from the others. */
     private static final int SAMPLE_SIZE = 8;
 
+    private static final int MAX_THREAD_COUNT = 32;
+
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final PeerNodes nodes;
@@ -103,7 +105,9 @@ final class ApplicationPeers {
     private <T> List<T> askSample(int sampleSize, Request<T> request) throws IOException {
         Queue<T> answers = new ConcurrentLinkedQueue<>();
         Queue<IOException> failures = new ConcurrentLinkedQueue<>();
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                MAX_THREAD_COUNT,
+                Thread.ofPlatform().name("application-peer").daemon().factory())) {
             shuffleNodes().stream()
                     .limit(sampleSize)
                     .forEach(node -> executor.execute(() -> {
