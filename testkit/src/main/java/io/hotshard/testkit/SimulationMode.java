@@ -8,5 +8,7 @@ public enum SimulationMode {
     /** A larger cluster whose nodes switch relays on and off. A third of the seeds also have the control plane. */
     RELAYS,
     /** Errors also interrupt the replicas' code. A third of the seeds have the control plane. */
-    INJECTED_ERRORS
+    INJECTED_ERRORS,
+    /** As CONTROL_PLANE, and the operator also replaces configured jars and deploys others. */
+    DEPLOYS
 }

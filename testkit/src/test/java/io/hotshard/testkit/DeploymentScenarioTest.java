@@ -1,0 +1,149 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.directory.DirectoryShard;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+final class DeploymentScenarioTest {
+    private static final int NODE_COUNT = 7;
+    private static final int TIMEOUT_MS = 60_000;
+    private static final long NO_VERSION = -1;
+    private static final SimulatedJar SECOND_JAR = new SimulatedJar("a", 0);
+    private static final SimulatedJar THIRD_JAR = new SimulatedJar("a", 1);
+    /** Compatible with the initial jar only. */
+    private static final SimulatedJar CONFLICTING_JAR = new SimulatedJar("b", 0);
+
+    private final Application application = new PaddedListApplication();
+
+    @AutoClose
+    private final SimulatedCluster cluster = ControlledCluster.createCluster(1, application, NODE_COUNT, 0, NODE_COUNT, ControlOptions.createDefault(1L << 32));
+
+    private final SimulatedDeploys deploys = new SimulatedDeploys(
+            cluster, version -> new Catalog(application, version, FunctionMonitor.NONE), false, new SplittableRandom(1));
+
+    @Test
+    void runsApplicationOfInitBeforeAnyCommit() {
+        deploys.startAgents();
+
+        assertEquals(0, getVersion(0));
+    }
+
+    @Test
+    void runsNoReplacedJarOfMajorityWithoutTheDirectory() {
+        IntStream.range(0, NODE_COUNT).forEach(nodeId -> deploys.setConfiguredJar(nodeId, SECOND_JAR));
+        int absentNodeId = cluster.getInitialState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds().getFirst();
+        deploys.setConfiguredJar(absentNodeId, CONFLICTING_JAR);
+        deploys.startAgents();
+        getNode(absentNodeId).crashProcess(true);
+
+        cluster.runFor(TIMEOUT_MS);
+
+        assertEquals(NO_VERSION, getVersion((absentNodeId + 1) % NODE_COUNT));
+        getNode(absentNodeId).startProcess();
+        deploys.waitUntilDeployed();
+    }
+
+    @Test
+    void refusesJarThatWasCheckedAgainstOutdatedDeployment() {
+        startCluster();
+        getNode(1).crashProcess(true);
+        restartWithJar(0, SECOND_JAR);
+        deploys.waitUntilDeployed();
+
+        restartWithJar(1, CONFLICTING_JAR);
+        deploys.waitUntilDeployed();
+
+        assertEquals(SECOND_JAR, deploys.getRunningJar());
+        assertEquals(1, getVersion(1));
+    }
+
+    @Test
+    void rollsBackOnlyForNodeThatHadTheNewestJar() {
+        startCluster();
+        for (SimulatedJar jar : List.of(SECOND_JAR, THIRD_JAR)) {
+            restartWithJar(0, jar);
+            deploys.waitUntilDeployed();
+        }
+
+        restartWithJar(1, SECOND_JAR);
+        deploys.waitUntilDeployed();
+        assertEquals(THIRD_JAR, deploys.getRunningJar());
+
+        restartWithJar(0, SECOND_JAR);
+        deploys.waitUntilDeployed();
+        assertEquals(SECOND_JAR, deploys.getRunningJar());
+    }
+
+    @Test
+    void ignoresConfiguredJarsAfterDeployCommand() throws IOException {
+        startCluster();
+        deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
+        cluster.runFor(TIMEOUT_MS);
+
+        restartWithJar(0, THIRD_JAR);
+        deploys.waitUntilDeployed();
+
+        assertEquals(SECOND_JAR, deploys.getRunningJar());
+    }
+
+    @Test
+    void runsNoApplicationOfInitOnEmptiedNode() {
+        startCluster();
+        restartWithJar(0, SECOND_JAR);
+        deploys.waitUntilDeployed();
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+
+        getNode(1).crashProcess(true);
+        getNode(1).restoreDisk(DiskImage.EMPTY);
+        getNode(1).startProcess();
+
+        assertEquals(NO_VERSION, getVersion(1));
+        deploys.waitUntilDeployed();
+        assertEquals(1, getVersion(1));
+    }
+
+    @Test
+    void keepsServingWhileNoNodeCanLoadTheStagedJar() throws IOException {
+        startCluster();
+        deploys.deployJar(getNode(0), SECOND_JAR, _ -> {});
+        cluster.runFor(TIMEOUT_MS);
+
+        cluster.restartAfterPowerLoss();
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+
+        assertEquals(Deployment.Phase.STAGING, Deployment.findInState(cluster.getLatestState()).getPhase());
+        deploys.deployJar(getNode(0), CONFLICTING_JAR, deploys::uploadPart);
+        deploys.waitUntilDeployed();
+        assertEquals(CONFLICTING_JAR, deploys.getRunningJar());
+    }
+
+    private void startCluster() {
+        deploys.startAgents();
+        deploys.waitUntilDeployed();
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+    }
+
+    private void restartWithJar(int nodeId, SimulatedJar jar) {
+        deploys.setConfiguredJar(nodeId, jar);
+        getNode(nodeId).crashProcess(false);
+        getNode(nodeId).startProcess();
+    }
+
+    private long getVersion(int nodeId) {
+        return getNode(nodeId).getRuntime().getCatalog().getVersion();
+    }
+
+    private SimulatedNode getNode(int nodeId) {
+        return cluster.getNodes().get(nodeId);
+    }
+}
