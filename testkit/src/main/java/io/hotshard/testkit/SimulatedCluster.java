@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private List<SimulatedShard> shards = List.of();
     private @Nullable SimulatedCpu executingCpu;
     private @Nullable ErrorInjector errorInjector;
+    private Consumer<SimulatedNode> startListener = _ -> {};
 
     /** Creates a cluster and starts its nodes. */
     public SimulatedCluster(long seed, Application application, ClusterOptions options) {
@@ -67,6 +69,15 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Requests getRequests() {
         return requests;
+    }
+
+    /** listener receives each node whose process starts later, before that opens a replica. */
+    void setStartListener(Consumer<SimulatedNode> listener) {
+        startListener = listener;
+    }
+
+    void reportStart(SimulatedNode node) {
+        startListener.accept(node);
     }
 
     /** Affects the replicas that open later. */

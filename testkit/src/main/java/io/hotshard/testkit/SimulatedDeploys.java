@@ -54,17 +54,25 @@ final class SimulatedDeploys {
         this.random = random;
     }
 
+    /** Replaces the jars of no, some or all nodes before their first start. */
+    static SimulatedDeploys startWithRandomJars(SimulatedCluster cluster, Workload workload, SplittableRandom random) {
+        SimulatedDeploys deploys = new SimulatedDeploys(
+                cluster,
+                version -> new Catalog(workload.getApplication(version), version, workload.getMonitor()),
+                random.nextInt(4) == 0,
+                random);
+        double probability = random.nextInt(3) / 2.0;
+        cluster.getNodes().stream()
+                .filter(_ -> random.nextDouble() < probability)
+                .forEach(node -> deploys.setConfiguredJar(node.getNodeId(), SimulatedJar.drawJar(random)));
+        deploys.startAgents();
+        return deploys;
+    }
+
     /** Takes effect at the node's next start. */
     void setConfiguredJar(int nodeId, SimulatedJar jar) {
         events.trace("the configuration of node {} gets {}", nodeId, jar);
         configuredJarsByNodeId.put(nodeId, jar);
-    }
-
-    void drawConfiguredJars() {
-        double probability = random.nextInt(3) / 2.0;
-        cluster.getNodes().stream()
-                .filter(_ -> random.nextDouble() < probability)
-                .forEach(node -> setConfiguredJar(node.getNodeId(), SimulatedJar.drawJar(random)));
     }
 
     /** The cluster must not have run yet. With faults, any later start can find a first-start marker too. */

@@ -214,6 +214,7 @@ final class SimulatedNode implements Clock {
         // The origin of the monotonic clock is arbitrary, and may be recent.
         setMonotonicNs(EventQueue.drawDurationNs(random, 1, 1e9));
         process = new SimulatedProcess(cluster, this, random.split());
+        cluster.reportStart(this);
         if (cluster.getOptions().runsAgents()) {
             getRuntime().startAgent();
         } else {

@@ -43,7 +43,8 @@ public final class Simulation {
             int relayedCallFrameCount,
             int relayedLinkFrameCount,
             long earlyGrantCount,
-            long restoredLoanCount) {}
+            long restoredLoanCount,
+            int deployCount) {}
 
     private final SplittableRandom random;
     private final Workload workload;
@@ -52,6 +53,7 @@ public final class Simulation {
     private final Requests requests;
     private final @Nullable SimulatedOperator operator;
     private @Nullable BackupChecker backups;
+    private @Nullable SimulatedDeploys deploys;
     private boolean trafficEnabled = true;
     private int faultCount;
 
@@ -79,6 +81,7 @@ public final class Simulation {
             options = FanInGenerator.addRelays(options, random);
         }
         if (mode == SimulationMode.CONTROL_PLANE
+                || mode == SimulationMode.DEPLOYS
                 || (mode != SimulationMode.FIXED_PLACEMENT && random.nextInt(3) == 0)) {
             options = SimulatedOperator.addControlPlane(options, random);
         }
@@ -88,6 +91,9 @@ public final class Simulation {
                 cluster.setErrorInjector(new ErrorInjector(random.split()));
             }
             Simulation simulation = new Simulation(random, workload, cluster);
+            if (mode == SimulationMode.DEPLOYS) {
+                simulation.deploys = SimulatedDeploys.startWithRandomJars(cluster, workload, random.split());
+            }
             SplittableRandom backupRandom = new SplittableRandom(~seed);
             if (workload.checksBackups() && backupRandom.nextInt(4) < 2) {
                 simulation.backups = new BackupChecker(cluster, workload, backupRandom);
@@ -114,6 +120,9 @@ public final class Simulation {
         if (operator != null) {
             operator.stopActions();
         }
+        if (deploys != null) {
+            deploys.stopActions();
+        }
         runLivenessPhase();
         if (backups != null) {
             backups.checkBackups();
@@ -128,7 +137,8 @@ public final class Simulation {
                 cluster.getRelayCounts().callFrameCount(),
                 cluster.getRelayCounts().linkFrameCount(),
                 sumEarlyGrants(EarlyGrantStatus::earlyGrantCount),
-                sumEarlyGrants(EarlyGrantStatus::restoredLoanCount));
+                sumEarlyGrants(EarlyGrantStatus::restoredLoanCount),
+                deploys == null ? 0 : deploys.getChecker().getDeployCount());
     }
 
     private long sumEarlyGrants(ToLongFunction<EarlyGrantStatus> counter) {
@@ -160,6 +170,9 @@ public final class Simulation {
     private void startOperator() {
         if (operator != null) {
             operator.scheduleNextAction();
+        }
+        if (deploys != null) {
+            deploys.startActions();
         }
     }
 
@@ -252,6 +265,9 @@ public final class Simulation {
         cluster.startDeclaringLostDisks();
         if (operator != null) {
             operator.waitUntilSettled();
+        }
+        if (deploys != null) {
+            deploys.waitUntilDeployed();
         }
         cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
         events.runUntil(

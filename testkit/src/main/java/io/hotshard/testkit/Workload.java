@@ -7,6 +7,11 @@ import io.hotshard.api.FunctionMonitor;
 public interface Workload {
     Application getApplication();
 
+    /** Returns the application that a simulated deploy installs as version, which is -1 on a node that has none. */
+    default Application getApplication(long version) {
+        return getApplication();
+    }
+
     /** Returns whether the invariants can be checked although some requests expire with an unknown outcome. */
     default boolean allowsExpiredRequests() {
         return false;

@@ -68,6 +68,16 @@ final class DeploymentScenarioTest {
     }
 
     @Test
+    void runsNothingUntilItsReplacedJarIsDeployed() {
+        startCluster();
+
+        restartWithJar(0, SECOND_JAR);
+
+        cluster.getEvents().runUntil(() -> getVersion(0) != NO_VERSION, TIMEOUT_MS, () -> "node 0 has no application");
+        assertEquals(1, getVersion(0));
+    }
+
+    @Test
     void rollsBackOnlyForNodeThatHadTheNewestJar() {
         startCluster();
         for (SimulatedJar jar : List.of(SECOND_JAR, THIRD_JAR)) {
