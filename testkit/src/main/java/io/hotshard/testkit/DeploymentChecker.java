@@ -9,8 +9,10 @@ final class DeploymentChecker {
 
     void checkRunningJar(SimulatedNode node, long version, SimulatedJar jar) {
         jarsByVersion.putIfAbsent(version, jar);
-        if (!jar.equals(jarsByVersion.get(version)) || !jarsByVersion.values().stream().allMatch(jar::isCompatibleWith)) {
-            throw new AssertionError(node + " runs " + jar + " as version=" + version + " after jarsByVersion=" + jarsByVersion);
+        if (!jar.equals(jarsByVersion.get(version))
+                || !jarsByVersion.values().stream().allMatch(jar::isCompatibleWith)) {
+            throw new AssertionError(
+                    node + " runs " + jar + " as version=" + version + " after jarsByVersion=" + jarsByVersion);
         }
     }
 

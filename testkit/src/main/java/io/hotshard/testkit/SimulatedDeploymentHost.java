@@ -4,8 +4,8 @@ import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
-import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
 import io.hotshard.cluster.deployment.DeploymentAgent;
+import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
 import io.hotshard.cluster.deployment.DeploymentHost;
 import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.cluster.deployment.Release;
@@ -40,7 +40,8 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     private boolean isStepScheduled;
 
     /** The process of node has just started, and has opened no replica. */
-    SimulatedDeploymentHost(SimulatedDeploys deploys, SimulatedNode node, boolean isFirstStart, RandomGenerator random) {
+    SimulatedDeploymentHost(
+            SimulatedDeploys deploys, SimulatedNode node, boolean isFirstStart, RandomGenerator random) {
         this.deploys = deploys;
         this.node = node;
         this.process = node.getProcess();
@@ -104,9 +105,11 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     @Override
     public void runDeployment(Deployment deployment, Runnable onRunning) {
         for (Release release : List.of(deployment.frontEnds(), deployment.engines())) {
-            deploys.getChecker().checkRunningJar(node, release.version(), Objects.requireNonNull(loadedJars.get(release)));
+            deploys.getChecker()
+                    .checkRunningJar(node, release.version(), Objects.requireNonNull(loadedJars.get(release)));
         }
-        process.getRuntime().updateCatalog(deploys.getCatalog(deployment.engines().version()), onRunning);
+        process.getRuntime()
+                .updateCatalog(deploys.getCatalog(deployment.engines().version()), onRunning);
     }
 
     @Override
@@ -124,7 +127,10 @@ final class SimulatedDeploymentHost implements DeploymentHost {
 
     @Override
     public boolean isDirectoryVoter() {
-        return node.getState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds().contains(node.getNodeId());
+        return node.getState()
+                .getShard(DirectoryShard.SHARD_ID)
+                .getVoterNodeIds()
+                .contains(node.getNodeId());
     }
 
     @Override
@@ -135,8 +141,10 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     /** Each node proposes its own jar, as after an earlier release that recorded none. */
     @Override
     public Deployment convertLegacySetting() throws IOException {
-        ApplicationDescriptor application = deploys.getConfiguredJar(node.getNodeId()).describeApplication(this::uploadPart);
-        return Deployment.createRunning(1, Deployment.createInitial(application, this::uploadPart).engines(), null);
+        ApplicationDescriptor application =
+                deploys.getConfiguredJar(node.getNodeId()).describeApplication(this::uploadPart);
+        return Deployment.createRunning(
+                1, Deployment.createInitial(application, this::uploadPart).engines(), null);
     }
 
     @Override
@@ -146,7 +154,8 @@ final class SimulatedDeploymentHost implements DeploymentHost {
 
     private DeploymentAgent createAgent(boolean isFirstStart) {
         try {
-            ApplicationDescriptor configured = deploys.getConfiguredJar(node.getNodeId()).describeApplication(this::storePart);
+            ApplicationDescriptor configured =
+                    deploys.getConfiguredJar(node.getNodeId()).describeApplication(this::storePart);
             Deployment initial = deploys.isUpgraded()
                     ? null
                     : Deployment.createInitial(SimulatedJar.INITIAL.describeApplication(_ -> {}), this::storePart);
@@ -212,7 +221,8 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     private void writeFiles() {
         FileSystem files = node.getAgent().getFileSystem();
         try {
-            files.createFile(FILE_PREFIX + deploys.addStoredFiles(new StoredFiles(state, Map.copyOf(partsByDigest)))).close();
+            files.createFile(FILE_PREFIX + deploys.addStoredFiles(new StoredFiles(state, Map.copyOf(partsByDigest))))
+                    .close();
             files.syncDirectory();
         } catch (IOException _) {
             // An injected crash follows, after which the node has its earlier files.

@@ -8,8 +8,8 @@ import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.DeploymentAgent;
-import io.hotshard.cluster.deployment.Release.Origin;
 import io.hotshard.cluster.deployment.Release;
+import io.hotshard.cluster.deployment.Release.Origin;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
 import java.io.IOException;
@@ -46,7 +46,11 @@ final class SimulatedDeploys {
     private boolean areFaultsEnabled;
 
     /** isUpgraded means that no configuration names the cluster's first application. */
-    SimulatedDeploys(SimulatedCluster cluster, LongFunction<Catalog> catalogFactory, boolean isUpgraded, SplittableRandom random) {
+    SimulatedDeploys(
+            SimulatedCluster cluster,
+            LongFunction<Catalog> catalogFactory,
+            boolean isUpgraded,
+            SplittableRandom random) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.catalogFactory = catalogFactory;
@@ -77,7 +81,8 @@ final class SimulatedDeploys {
 
     /** The cluster must not have run yet. With faults, any later start can find a first-start marker too. */
     void startAgents() {
-        cluster.getNodes().forEach(node -> startAgent(node, cluster.getInitialState().findNode(node.getNodeId()) != null));
+        cluster.getNodes()
+                .forEach(node -> startAgent(node, cluster.getInitialState().findNode(node.getNodeId()) != null));
         cluster.setStartListener(node -> startAgent(node, areFaultsEnabled && random.nextBoolean()));
     }
 
@@ -100,13 +105,16 @@ final class SimulatedDeploys {
                     Deployment deployment = setting != null && setting.applied() ? Deployment.findInState(state) : null;
                     boolean isDeployed = deployment != null
                             && deployment.getPhase() == Deployment.Phase.RUNNING
-                            && listMembers().stream().allMatch(node ->
-                                    node.getRuntime().getCatalog().getVersion() == deployment.engines().version());
+                            && listMembers().stream()
+                                    .allMatch(node ->
+                                            node.getRuntime().getCatalog().getVersion()
+                                                    == deployment.engines().version());
                     events.runFor(isDeployed ? 0 : 50);
                     return isDeployed;
                 },
                 TIMEOUT_MS,
-                () -> "the nodes do not run " + Deployment.findInState(cluster.getLatestState()) + ": " + listRunningHosts());
+                () -> "the nodes do not run " + Deployment.findInState(cluster.getLatestState()) + ": "
+                        + listRunningHosts());
     }
 
     /** Does what the deploy command does with the state of node, unless jar is refused. */
@@ -121,7 +129,8 @@ final class SimulatedDeploys {
         if (history.describeProblems(active, application.schema(), true).isEmpty()) {
             Release release = history.createRelease(deployment.getNextVersion(), application, Origin.COMMAND, uploader);
             events.trace("the operator deploys {} as version={}", jar, release.version());
-            node.getRuntime().submitCommand(DeploymentPolicy.createCommand(deployment.stageRelease(release)), (_, _) -> {});
+            node.getRuntime()
+                    .submitCommand(DeploymentPolicy.createCommand(deployment.stageRelease(release)), (_, _) -> {});
         }
     }
 
@@ -216,7 +225,9 @@ final class SimulatedDeploys {
     private void scheduleRepair(long lostVersion) {
         events.schedule(REPAIR_INTERVAL_MS * EventQueue.MS, () -> {
             Deployment deployment = Deployment.findInState(cluster.getLatestState());
-            long version = deployment != null && deployment.getPhase() == Deployment.Phase.STAGING && isLost(deployment.staged())
+            long version = deployment != null
+                            && deployment.getPhase() == Deployment.Phase.STAGING
+                            && isLost(deployment.staged())
                     ? deployment.staged().version()
                     : -1;
             if (version >= 0 && version == lostVersion) {
@@ -263,6 +274,8 @@ final class SimulatedDeploys {
 
     private List<SimulatedDeploymentHost> listReachableHosts() {
         double probability = areFaultsEnabled ? random.nextDouble() : 1;
-        return listRunningHosts().stream().filter(_ -> random.nextDouble() < probability).toList();
+        return listRunningHosts().stream()
+                .filter(_ -> random.nextDouble() < probability)
+                .toList();
     }
 }

@@ -39,9 +39,11 @@ record SimulatedJar(String fieldTypes, int build) {
 
     ApplicationDescriptor describeApplication(Blob.PartWriter writer) throws IOException {
         List<Schema.Field> fields = IntStream.range(0, fieldTypes.length())
-                .mapToObj(index -> new Schema.Field("field" + index, fieldTypes.substring(index, index + 1), List.of(), List.of()))
+                .mapToObj(index ->
+                        new Schema.Field("field" + index, fieldTypes.substring(index, index + 1), List.of(), List.of()))
                 .toList();
-        Schema schema = new Schema(List.of(new Schema.TableSchema(1, "table", "kind", false, List.of(), fields)), List.of());
+        Schema schema =
+                new Schema(List.of(new Schema.TableSchema(1, "table", "kind", false, List.of(), fields)), List.of());
         return ApplicationDescriptor.describeApplication(Documents.writeBlob(this, writer), schema);
     }
 }

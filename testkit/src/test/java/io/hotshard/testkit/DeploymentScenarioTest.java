@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
@@ -12,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 final class DeploymentScenarioTest {
     private static final int NODE_COUNT = 7;
@@ -26,10 +27,14 @@ final class DeploymentScenarioTest {
     private final Application application = new PaddedListApplication();
 
     @AutoClose
-    private final SimulatedCluster cluster = ControlledCluster.createCluster(1, application, NODE_COUNT, 0, NODE_COUNT, ControlOptions.createDefault(1L << 32));
+    private final SimulatedCluster cluster = ControlledCluster.createCluster(
+            1, application, NODE_COUNT, 0, NODE_COUNT, ControlOptions.createDefault(1L << 32));
 
     private final SimulatedDeploys deploys = new SimulatedDeploys(
-            cluster, version -> new Catalog(application, version, FunctionMonitor.NONE), false, new SplittableRandom(1));
+            cluster,
+            version -> new Catalog(application, version, FunctionMonitor.NONE),
+            false,
+            new SplittableRandom(1));
 
     @Test
     void runsApplicationOfInitBeforeAnyCommit() {
@@ -41,7 +46,10 @@ final class DeploymentScenarioTest {
     @Test
     void runsNoReplacedJarOfMajorityWithoutTheDirectory() {
         IntStream.range(0, NODE_COUNT).forEach(nodeId -> deploys.setConfiguredJar(nodeId, SECOND_JAR));
-        int absentNodeId = cluster.getInitialState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds().getFirst();
+        int absentNodeId = cluster.getInitialState()
+                .getShard(DirectoryShard.SHARD_ID)
+                .getVoterNodeIds()
+                .getFirst();
         deploys.setConfiguredJar(absentNodeId, CONFLICTING_JAR);
         deploys.startAgents();
         getNode(absentNodeId).crashProcess(true);
@@ -131,7 +139,9 @@ final class DeploymentScenarioTest {
         cluster.restartAfterPowerLoss();
         cluster.waitUntilHealthy(TIMEOUT_MS);
 
-        assertEquals(Deployment.Phase.STAGING, Deployment.findInState(cluster.getLatestState()).getPhase());
+        assertEquals(
+                Deployment.Phase.STAGING,
+                Deployment.findInState(cluster.getLatestState()).getPhase());
         deploys.deployJar(getNode(0), CONFLICTING_JAR, deploys::uploadPart);
         deploys.waitUntilDeployed();
         assertEquals(CONFLICTING_JAR, deploys.getRunningJar());

@@ -142,9 +142,11 @@ public final class DeploymentAgent {
         if (state != State.AWAITING_DEPLOY && isReplacement(current)) {
             return State.PROPOSING;
         }
-        LOGGER.info(
-                "The cluster has version={} of the application, so this node ignores its configured one",
-                current.staged().version());
+        if (previousConfiguredId != null || state != State.STARTING) {
+            LOGGER.warn(
+                    "Ignoring the changed configured application, because version={} supersedes it; use 'hotshard deploy'",
+                    current.staged().version());
+        }
         return State.FOLLOWING;
     }
 

@@ -57,12 +57,13 @@ import org.slf4j.LoggerFactory;
 public final class ApplicationHost implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationHost.class);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(1);
-    private static final long RETRY_DELAY_MS = 500;
+    private static final long MIN_RETRY_DELAY_MS = 500;
+    private static final long MAX_RETRY_DELAY_MS = 4000;
     private static final long MAINTENANCE_INTERVAL_MS = 1000;
     /** Below every shard's version, so that a replica neither leads nor executes. */
     private static final long NO_VERSION = -1;
 
-    private record Running(LoadedApplication application, Catalog engineCatalog, FrontEndSchemas frontEndCatalogs) {}
+    private record Running(LoadedApplication application, Catalog engineCatalog, FrontEndSchemas frontEndSchemas) {}
 
     /** The agent belongs to this thread once the constructor has returned. */
     private final ScheduledExecutorService loader = createExecutor("application-loader");
@@ -89,6 +90,7 @@ public final class ApplicationHost implements AutoCloseable {
     // These belong to the loader's thread.
     private @Nullable ScheduledFuture<?> retry;
     private String lastFailure = "";
+    private long retryDelayMs = MIN_RETRY_DELAY_MS;
 
     /**
      * Loads the application if the node can know it before it runs. Throws ConfigurationException if the configured
@@ -152,7 +154,7 @@ public final class ApplicationHost implements AutoCloseable {
                     Outcome.NOT_APPLIED,
                     "this node has yet to get the application that the directory names");
         }
-        return current.frontEndCatalogs();
+        return current.frontEndSchemas();
     }
 
     public void addRoutes(HttpRouter router) {
@@ -215,6 +217,7 @@ public final class ApplicationHost implements AutoCloseable {
             input.deliverInput();
             boolean isComplete = agent.runStep();
             lastFailure = "";
+            retryDelayMs = MIN_RETRY_DELAY_MS;
             if (isComplete) {
                 return;
             }
@@ -223,9 +226,10 @@ public final class ApplicationHost implements AutoCloseable {
             return;
         } catch (IOException | RuntimeException | Error e) {
             reportFailure(e);
+            retryDelayMs = Math.min(retryDelayMs + MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
         }
         if (!loader.isShutdown()) {
-            retry = loader.schedule(() -> runAgent(() -> {}), RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+            retry = loader.schedule(() -> runAgent(() -> {}), retryDelayMs, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,8 @@ final class ApplicationPeers {
 
     private final PeerNodes nodes;
     private final NodeHttpClient http;
+    /** Asked first, so that a paused node delays only one part of a jar. */
+    private volatile int lastAnsweringNodeId = -1;
 
     @FunctionalInterface
     private interface Request<T> {
@@ -126,9 +129,14 @@ final class ApplicationPeers {
 
     private <T> T askUntilAnswered(Request<T> request) throws IOException {
         IOException lastFailure = null;
-        for (ClusterFile.Node node : shuffleNodes()) {
+        List<ClusterFile.Node> candidates = shuffleNodes();
+        int preferredNodeId = lastAnsweringNodeId;
+        candidates.sort(Comparator.comparing(node -> node.id() != preferredNodeId));
+        for (ClusterFile.Node node : candidates) {
             try {
-                return request.sendTo(node);
+                T answer = request.sendTo(node);
+                lastAnsweringNodeId = node.id();
+                return answer;
             } catch (IOException e) {
                 lastFailure = e;
             }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,19 @@ import org.slf4j.LoggerFactory;
 /** Finds parts on this node or its peers, and keeps on disk exactly those that the deployment names. Thread-safe. */
 final class ApplicationStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationStore.class);
+    private static final long MIN_UPLOAD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+    /** An attempt asks every node for each part that none has. */
+    private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final ApplicationFiles files;
     private final ApplicationPeers peers;
     /** What the node's configuration supplies. It is stored only once a deployment names it. */
     private final Map<String, byte[]> configuredPartsByDigest = new ConcurrentHashMap<>();
 
+    private final Map<String, Long> uploadTimesNsByDigest = new ConcurrentHashMap<>();
+
     private volatile DurableState state;
+    private volatile long failureTimeNs;
     private volatile boolean hasAllFiles = true;
 
     ApplicationStore(ApplicationFiles files, ApplicationPeers peers) throws IOException {
@@ -62,11 +69,18 @@ final class ApplicationStore {
         return part;
     }
 
+    /** Skips a part that it has uploaded recently, since a proposal is repeated for as long as the directory is down. */
     void uploadPart(byte[] part) throws IOException {
+        String digest = Blob.computeDigest(part);
+        uploadTimesNsByDigest.values().removeIf(timeNs -> System.nanoTime() - timeNs > MIN_UPLOAD_INTERVAL_NS);
+        if (uploadTimesNsByDigest.containsKey(digest)) {
+            return;
+        }
         files.storeUpload(part);
         if (peers.hasNodes()) {
             peers.uploadPart(part);
         }
+        uploadTimesNsByDigest.put(digest, System.nanoTime());
     }
 
     /** The node runs without its files, so a failure is only logged, and {@link #maintainFiles} repeats the writes. */
@@ -83,7 +97,7 @@ final class ApplicationStore {
 
     /** Completes this node's copies, for when the other nodes are gone, and deletes unused ones. */
     void maintainFiles() {
-        if (state.deployment() == null) {
+        if (state.deployment() == null || (!hasAllFiles && System.nanoTime() - failureTimeNs < RETRY_DELAY_NS)) {
             return;
         }
         try {
@@ -138,6 +152,7 @@ final class ApplicationStore {
         if (hasAllFiles) {
             LOGGER.warn("Cannot store all files of the application's versions, and will retry: {}", failure.toString());
         }
+        failureTimeNs = System.nanoTime();
         hasAllFiles = false;
     }
 

@@ -101,7 +101,8 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
                         .toList()
                 : state.getShard(DirectoryShard.SHARD_ID).getVoterNodeIds();
         List<Integer> missingNodeIds = nodeIds.stream()
-                .filter(nodeId -> !reportingNodeIds.contains(nodeId)).sorted()
+                .filter(nodeId -> !reportingNodeIds.contains(nodeId))
+                .sorted()
                 .toList();
         if (requiresAllNodes ? !missingNodeIds.isEmpty() : 2 * missingNodeIds.size() >= nodeIds.size()) {
             throw new IOException("the upgrade waits for nodes " + missingNodeIds + " to report their application");
