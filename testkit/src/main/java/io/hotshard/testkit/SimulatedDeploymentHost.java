@@ -56,6 +56,10 @@ final class SimulatedDeploymentHost implements DeploymentHost {
         runStep();
     }
 
+    SimulatedNode getNode() {
+        return node;
+    }
+
     boolean isRunning() {
         return node.isRunningProcess(process);
     }

@@ -153,6 +153,10 @@ final class SimulatedDeploys {
         return configuredJarsByNodeId.getOrDefault(nodeId, SimulatedJar.INITIAL);
     }
 
+    DeploymentAgent.State getAgentState(SimulatedNode node) {
+        return listRunningHosts().stream().filter(host -> host.getNode() == node).findFirst().orElseThrow().getState();
+    }
+
     boolean isUpgraded() {
         return isUpgraded;
     }

@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.deployment.DeploymentAgent;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.Application;
@@ -100,6 +102,21 @@ final class DeploymentScenarioTest {
         restartWithJar(0, SECOND_JAR);
         deploys.waitUntilDeployed();
         assertEquals(SECOND_JAR, deploys.getRunningJar());
+    }
+
+    @Test
+    void rollsBackJarThatIsRestoredDuringItsDeploy() {
+        startCluster();
+        restartWithJar(0, SECOND_JAR);
+        cluster.getEvents().runUntil(
+                () -> deploys.getAgentState(getNode(0)) == DeploymentAgent.State.AWAITING_DEPLOY,
+                TIMEOUT_MS,
+                () -> "node 0 has not staged its jar");
+
+        restartWithJar(0, SimulatedJar.INITIAL);
+        deploys.waitUntilDeployed();
+
+        assertEquals(SimulatedJar.INITIAL, deploys.getRunningJar());
     }
 
     @Test

@@ -79,6 +79,24 @@ class SimulationTest {
     }
 
     @Test
+    void keepsListAppendHistoriesDuringDeploys() {
+        runSeeds("list-append-deploys", ListAppendWorkload::new, SimulationMode.DEPLOYS);
+    }
+
+    @Test
+    void keepsTicketingInvariantsDuringDeploys() {
+        runSeeds("ticketing-deploys", TicketingWorkload::new, SimulationMode.DEPLOYS);
+    }
+
+    @Test
+    void deploysVersionsAndReplaysThemIdentically() {
+        List<SeedResult> results =
+                SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, SimulationMode.DEPLOYS);
+        assertEquals(results, SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, SimulationMode.DEPLOYS));
+        assertNotEquals(0, sumSummaries(results, Summary::deployCount));
+    }
+
+    @Test
     void relaysCallsAndLoansAndReplaysThemIdentically() {
         List<SeedResult> results =
                 SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, SimulationMode.RELAYS);
@@ -149,7 +167,7 @@ class SimulationTest {
         }
         System.out.printf(
                 "%s: %d seeds passed, with %d results, %d faults, %d early grants, %d restored loans,"
-                        + " %d backups, %d changed directories and %d relayed frames%n",
+                        + " %d backups, %d deploys, %d changed directories and %d relayed frames%n",
                 workloadName,
                 results.size(),
                 sumSummaries(results, Summary::resultCount),
@@ -157,6 +175,7 @@ class SimulationTest {
                 sumSummaries(results, Summary::earlyGrantCount),
                 sumSummaries(results, Summary::restoredLoanCount),
                 sumSummaries(results, Summary::backupCount),
+                sumSummaries(results, Summary::deployCount),
                 sumSummaries(results, summary -> summary.directoryVersion() > ClusterState.INITIAL_VERSION ? 1 : 0),
                 sumSummaries(results, Summary::relayedCallFrameCount)
                         + sumSummaries(results, Summary::relayedLinkFrameCount));
@@ -166,7 +185,7 @@ class SimulationTest {
         return switch (mode) {
             case FIXED_PLACEMENT -> 250;
             case CONTROL_PLANE, INJECTED_ERRORS -> 30;
-            case RELAYS -> 15;
+            case RELAYS, DEPLOYS -> 15;
         };
     }
 

@@ -37,7 +37,7 @@ public final class DeploymentAgent {
      * What the node keeps across restarts.
      *
      * @param deployment the newest that it knows
-     * @param configuredId the ID of the configured application with which it last reached FOLLOWING
+     * @param configuredId the ID of its last configured application that was staged or needed no proposal
      */
     public record DurableState(
             @Nullable Deployment deployment, @Nullable String configuredId) {
@@ -121,7 +121,7 @@ public final class DeploymentAgent {
         if (state != State.FOLLOWING) {
             changeState(selectState(current));
         }
-        host.storeState(new DurableState(current, state == State.FOLLOWING ? configured.id() : previousConfiguredId));
+        host.storeState(new DurableState(current, state == State.PROPOSING ? previousConfiguredId : configured.id()));
         if (state == State.PROPOSING && isStored) {
             proposeConfiguredApplication(current);
         }
@@ -133,7 +133,7 @@ public final class DeploymentAgent {
         if (configured.id().equals(previousConfiguredId)) {
             return State.FOLLOWING;
         }
-        if (isConfigured(current.engines()) && isConfigured(current.frontEnds())) {
+        if (current.listReleases().stream().allMatch(this::isConfigured)) {
             return State.FOLLOWING;
         }
         if (isConfigured(current.staged())) {
