@@ -55,6 +55,17 @@ timeout of 1 s, and waited for their virtual threads without a limit. A guess wa
 The dependency is gone whatever stalled it. The deployment arrives with the cluster state, and without a deploy the configuration supplies all its bytes.
 `ApplicationDistributionTest.givesApplicationOfInitWithoutHttpRequestToPeer` makes every such request fail. The remaining requests use platform threads.
 
+## Simulation
+
+The `-deploys` variants run `DeploymentAgent` and `DeploymentPolicy` under all faults of the `-control` variants. `DeploymentChecker` sees each version that any
+process activates, which includes all that execute. Loading jars, the HTTP transfers and `DeploymentConverter` are not simulated.
+
+One of the first 1,100 seeds failed. A shard needed `recover`, and the simulated operator looked only once, while nodes with replaced jars
+had not yet stood for election. It passed with a second look, and the operator now looks every second. All 9 planted defects are detected.
+
+A trial with real processes found that a node, killed during its jar's deploy and restarted with the previous jar, saw no change and
+followed the unwanted version. It now records the new jar as soon as that is staged.
+
 ## Later work
 
 A rollback needs one more `Release` in the record; `listBlobs` then keeps its jar. Paused functions can be a field that changes like

@@ -154,7 +154,11 @@ final class SimulatedDeploys {
     }
 
     DeploymentAgent.State getAgentState(SimulatedNode node) {
-        return listRunningHosts().stream().filter(host -> host.getNode() == node).findFirst().orElseThrow().getState();
+        return listRunningHosts().stream()
+                .filter(host -> host.getNode() == node)
+                .findFirst()
+                .orElseThrow()
+                .getState();
     }
 
     boolean isUpgraded() {

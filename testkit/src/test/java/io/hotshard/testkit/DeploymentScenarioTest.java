@@ -1,7 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.cluster.deployment.DeploymentAgent;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.Application;
@@ -9,6 +7,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.DeploymentAgent;
 import io.hotshard.cluster.directory.DirectoryShard;
 import java.io.IOException;
 import java.util.List;
@@ -108,10 +107,11 @@ final class DeploymentScenarioTest {
     void rollsBackJarThatIsRestoredDuringItsDeploy() {
         startCluster();
         restartWithJar(0, SECOND_JAR);
-        cluster.getEvents().runUntil(
-                () -> deploys.getAgentState(getNode(0)) == DeploymentAgent.State.AWAITING_DEPLOY,
-                TIMEOUT_MS,
-                () -> "node 0 has not staged its jar");
+        cluster.getEvents()
+                .runUntil(
+                        () -> deploys.getAgentState(getNode(0)) == DeploymentAgent.State.AWAITING_DEPLOY,
+                        TIMEOUT_MS,
+                        () -> "node 0 has not staged its jar");
 
         restartWithJar(0, SimulatedJar.INITIAL);
         deploys.waitUntilDeployed();

@@ -110,6 +110,25 @@ final class DeploymentConverterTest {
     }
 
     @Test
+    void prefersJarOfNodeWithDataOfFirstRelease() throws Exception {
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            CounterJar jar = nodeId == 2 ? CounterJar.BASE : CounterJar.BASE.addFunction("added", "");
+            ApplicationDescriptor configured =
+                    ApplicationCode.loadFile(jar.buildJar(directory)).describeApplication(this::writePart);
+            reportsByNodeId.put(
+                    nodeId,
+                    new LegacyApplicationFiles(directory, _ -> null, partsByDigest::get)
+                            .readReport(configured, nodeId == 2, this::writePart));
+        }
+        Version expected = reportsByNodeId.get(2).configured();
+
+        Deployment deployment = convertSetting();
+
+        assertEquals(expected.jar(), deployment.engines().jar());
+        assertEquals(List.of(createOpenVersion(expected)), readLegacyVersions(deployment));
+    }
+
+    @Test
     void omitsOnlyExpiredJarThatNoNodeHas() throws Exception {
         Version running = storeVersion(CounterJar.BASE);
         Version expired = storeVersion(CounterJar.BASE.addFunction("old", ""));
