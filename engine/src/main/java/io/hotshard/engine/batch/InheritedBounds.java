@@ -2,6 +2,7 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
 import io.hotshard.engine.batch.legacy.Schema3Bounds;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
@@ -45,7 +46,11 @@ final class InheritedBounds {
 
     private static List<Entry> readSchema3Entries(RowStore rows) {
         ByteReader reader = MetadataRows.readRow(rows, MetadataRows.SCHEMA_3_BOUNDS_KEY, new ByteWriter());
-        return reader == null ? List.of() : Schema3Bounds.readEntries(reader, Entry::new);
+        return reader == null
+                ? List.of()
+                : Codecs.getCodec(Stored.class)
+                        .decode(Schema3Bounds.convertRow(reader))
+                        .entries();
     }
 
     void addBounds(ShardRange range, TimeBounds bounds) {

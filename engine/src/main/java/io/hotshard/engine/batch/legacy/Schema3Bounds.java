@@ -1,24 +1,33 @@
 package io.hotshard.engine.batch.legacy;
 
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codecs;
-import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
-import java.util.function.BiFunction;
 
 /** Reads the inherited bounds of system schema 3. */
 public final class Schema3Bounds {
-    /** @param loweredFloorMs a floor of schema 2 that was lowered automatically; it counts as reset */
-    private record Entry(ShardRange range, TimeBounds bounds, long loweredFloorMs) {}
+    private record Interval(long startMs, long endMs) {}
 
-    private record Stored(List<Entry> entries) {}
+    private record Entry(ShardRange range, long timeMs, long expiryFloorMs, List<Interval> expiredTimestamps) {}
+
+    /** loweredFloorMs is a floor of schema 2 that was lowered automatically. It counts as reset. */
+    private record Schema3Entry(Entry entry, long loweredFloorMs) {}
+
+    private record Schema3Row(List<Schema3Entry> entries) {}
+
+    private record Schema4Row(List<Entry> entries) {}
 
     private Schema3Bounds() {}
 
-    public static <T> List<T> readEntries(ByteReader row, BiFunction<ShardRange, TimeBounds, T> entryFactory) {
-        return Codecs.getCodec(Stored.class).decode(row).entries().stream()
-                .map(entry -> entryFactory.apply(entry.range(), entry.bounds()))
+    /** Returns row in the encoding of schema 4. */
+    public static ByteReader convertRow(ByteReader row) {
+        List<Entry> entries = Codecs.getCodec(Schema3Row.class).decode(row).entries().stream()
+                .map(Schema3Entry::entry)
                 .toList();
+        ByteWriter converted = new ByteWriter();
+        Codecs.getCodec(Schema4Row.class).encode(new Schema4Row(entries), converted);
+        return new ByteReader(converted.toByteArray());
     }
 }
