@@ -38,7 +38,7 @@ public record ValueType(
         };
     }
 
-    boolean hasArrays() {
+    public boolean hasArrays() {
         ValueType innermost = getInnermostType();
         return innermost.kind == Kind.RECORD
                 ? RecordSchema.getSchema(innermost.javaType).hasArrays()

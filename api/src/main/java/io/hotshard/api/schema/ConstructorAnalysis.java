@@ -1,5 +1,7 @@
 package io.hotshard.api.schema;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.RecordSchema.Component;
 import io.hotshard.api.schema.MethodCode.Instruction;
@@ -11,6 +13,9 @@ import org.objectweb.asm.Type;
 
 /** Tells from a record's bytecode which components its canonical constructor stores as it receives them. */
 final class ConstructorAnalysis {
+    private static final int MAX_SEARCH_DEPTH = 4;
+    private static final Set<Integer> INDEX_OPCODES = Set.of(Opcodes.ILOAD, Opcodes.LDC, Opcodes.IADD, Opcodes.ISUB);
+
     private static final ClassValue<List<Component>> PRESERVED_COMPONENTS = new ClassValue<>() {
         @Override
         protected List<Component> computeValue(Class<?> recordType) {
@@ -26,20 +31,32 @@ final class ConstructorAnalysis {
 
     /** Returns false if constructing a recordType cannot change its encoding. An array can be changed in place. */
     static boolean mayChangeValues(Class<?> recordType) {
-        List<Component> components = RecordSchema.getSchema(recordType).components();
-        return listPreservedComponents(recordType).size() < components.size()
-                || components.stream()
-                        .map(component -> component.type().getInnermostType().javaType())
-                        .anyMatch(type -> type.isArray() || (type.isRecord() && mayChangeValues(type)));
+        RecordSchema schema = RecordSchema.getSchema(recordType);
+        List<Instruction> code = readConstructor(schema);
+        int slot = 1;
+        for (Component component : schema.components()) {
+            Class<?> innermostType = component.type().getInnermostType().javaType();
+            if (!listPreservedComponents(recordType).contains(component)
+                    || (component.type().hasArrays() && !isOnlyRead(recordType, code, slot, 0))
+                    || (innermostType.isRecord() && mayChangeValues(innermostType))) {
+                return true;
+            }
+            slot += Type.getType(component.type().javaType()).getSize();
+        }
+        return false;
     }
 
-    private static List<Component> analyzeConstructor(RecordSchema schema) {
-        List<Instruction> code = MethodCode.readInstructions(
+    private static List<Instruction> readConstructor(RecordSchema schema) {
+        return MethodCode.readInstructions(
                 schema.recordType().getClassLoader(),
                 Type.getInternalName(schema.recordType()),
                 "<init>",
                 MethodType.methodType(void.class, schema.getComponentTypes()).toMethodDescriptorString());
-        List<Component> preserved = new ArrayList<>();
+    }
+
+    private static List<Component> analyzeConstructor(RecordSchema schema) {
+        List<Instruction> code = readConstructor(schema);
+List<Component> preserved = new ArrayList<>();
         int slot = 1;
         for (Component component : schema.components()) {
             if (storesOnlyParameter(code, slot, component.getName())) {
@@ -65,5 +82,43 @@ final class ConstructorAnalysis {
             isParameterLoaded = opcode >= Opcodes.ILOAD && opcode <= Opcodes.ALOAD && instruction.operand() == slot;
         }
         return isStored;
+    }
+
+    /** Returns true if each use of the reference in slot is known to change no array. */
+    private static boolean isOnlyRead(Class<?> recordType, List<Instruction> code, long slot, int depth) {
+        if (code.isEmpty() || depth > MAX_SEARCH_DEPTH) {
+            return false;
+        }
+        for (int index = 0; index < code.size(); index++) {
+            boolean isLoad = code.get(index).opcode() == Opcodes.ALOAD && code.get(index).operand() == slot;
+            if (isLoad && !isReadingUse(recordType, code, index + 1, depth)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The reference is on top of the operand stack before the instruction at index. */
+    private static boolean isReadingUse(Class<?> recordType, List<Instruction> code, int index, int depth) {
+        Instruction use = code.get(index);
+        return switch (use.opcode()) {
+            case Opcodes.IFNULL, Opcodes.IFNONNULL, Opcodes.ARRAYLENGTH -> true;
+            case Opcodes.PUTFIELD ->
+                use.owner().equals(Type.getInternalName(recordType))
+                        && code.stream().skip(index).allMatch(later -> later.opcode() == Opcodes.PUTFIELD || later.name().isEmpty());
+            case Opcodes.INVOKEVIRTUAL -> use.owner().startsWith("[") && use.name().equals("clone");
+            case Opcodes.ASTORE -> isOnlyRead(recordType, code, use.operand(), depth + 1);
+            case Opcodes.INVOKESTATIC -> {
+                int lastSlot = Stream.of(Type.getArgumentTypes(use.descriptor())).mapToInt(Type::getSize).sum() - 1;
+                List<Instruction> callee = MethodCode.readInstructions(recordType.getClassLoader(), use.owner(), use.name(), use.descriptor());
+                yield isOnlyRead(recordType, callee, lastSlot, depth + 1);
+            }
+            default ->
+                code.stream()
+                        .skip(index)
+                        .dropWhile(later -> INDEX_OPCODES.contains(later.opcode()))
+                        .limit(1)
+                        .allMatch(later -> later.opcode() >= Opcodes.IALOAD && later.opcode() <= Opcodes.SALOAD);
+        };
     }
 }

@@ -124,7 +124,51 @@ final class HomeInferenceTest {
     void findsConstructorsThatCanChangeValues() {
         assertFalse(ConstructorAnalysis.mayChangeValues(Account.class));
         assertTrue(ConstructorAnalysis.mayChangeValues(Normalized.class));
-        assertTrue(ConstructorAnalysis.mayChangeValues(Order.class));
+        assertFalse(ConstructorAnalysis.mayChangeValues(Order.class));
+    }
+
+    @Test
+    void findsConstructorsThatCanChangeArrays() {
+        record Checked(long id, int[] seats) {
+            Checked {
+                checkSeats(id, seats);
+            }
+
+            static void checkSeats(long id, int[] seats) {
+                for (int seat : seats) {
+                    assertTrue(seat > id);
+                }
+                Arrays.sort(seats.clone());
+            }
+        }
+        record Sorted(int[] seats) {
+            Sorted {
+                int[] alias = seats;
+                Arrays.sort(alias);
+            }
+        }
+        record Incremented(int[] seats) {
+            Incremented {
+                seats[0] = seats[0] + 1;
+            }
+        }
+        record SortedField(int[] seats) {
+            SortedField(int[] seats) {
+                this.seats = seats;
+                Arrays.sort(this.seats);
+            }
+        }
+        record SortedNested(Checked checked) {
+            SortedNested {
+                Arrays.sort(checked.seats());
+            }
+        }
+        record Groups(List<Sorted> groups) {}
+
+        assertFalse(ConstructorAnalysis.mayChangeValues(Checked.class));
+        for (Class<?> type : List.of(Sorted.class, Incremented.class, SortedField.class, SortedNested.class, Groups.class)) {
+            assertTrue(ConstructorAnalysis.mayChangeValues(type), type.getSimpleName());
+        }
     }
 
     private static void assertDeclared(String expectedHome, PartitionSelector<Order> selector) {

@@ -1,5 +1,6 @@
 package io.hotshard.server.deploy;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.hotshard.server.application.CounterJar.BASE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -142,6 +143,11 @@ final class SchemaComparisonTest {
                         function.isBulk(),
                         ticketing.findSignature(function.getId()).hasComputedHome(),
                         function.getName()));
+    }
+
+    @Test
+    void needsNoSecondFingerprintForPurchases() {
+        assertFalse(new Catalog(new TicketingApplication()).findSignature("purchaseSeats").mayChangeArguments());
     }
 
     private static void assertProblem(String expectedText, List<String> problems) {
