@@ -44,12 +44,12 @@ public record SeatRequest(
     private static void checkSeats(int[] seats) {
         Arguments.requireRange("seats.length", seats.length, 1, TicketingLimits.MAX_SEATS_PER_ORDER);
         if (seats.length == 1) {
-    Arguments.requireRange("seats[]", seats[0], 0, Integer.MAX_VALUE);
-    return;
-    }
-    int[] sortedSeats = seats.clone();
-    Arrays.sort(sortedSeats);
-Arguments.requireRange("seats[]", sortedSeats[0], 0, Integer.MAX_VALUE);
+            Arguments.requireRange("seats[]", seats[0], 0, Integer.MAX_VALUE);
+            return;
+        }
+        int[] sortedSeats = seats.clone();
+        Arrays.sort(sortedSeats);
+        Arguments.requireRange("seats[]", sortedSeats[0], 0, Integer.MAX_VALUE);
         for (int i = 1; i < sortedSeats.length; i++) {
             if (sortedSeats[i] == sortedSeats[i - 1]) {
                 throw new InvalidArgumentException("seats repeats seat " + sortedSeats[i]);

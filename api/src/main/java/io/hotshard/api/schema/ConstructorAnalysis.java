@@ -1,13 +1,13 @@
 package io.hotshard.api.schema;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.RecordSchema.Component;
 import io.hotshard.api.schema.MethodCode.Instruction;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
@@ -56,7 +56,7 @@ final class ConstructorAnalysis {
 
     private static List<Component> analyzeConstructor(RecordSchema schema) {
         List<Instruction> code = readConstructor(schema);
-List<Component> preserved = new ArrayList<>();
+        List<Component> preserved = new ArrayList<>();
         int slot = 1;
         for (Component component : schema.components()) {
             if (storesOnlyParameter(code, slot, component.getName())) {
@@ -90,7 +90,8 @@ List<Component> preserved = new ArrayList<>();
             return false;
         }
         for (int index = 0; index < code.size(); index++) {
-            boolean isLoad = code.get(index).opcode() == Opcodes.ALOAD && code.get(index).operand() == slot;
+            boolean isLoad =
+                    code.get(index).opcode() == Opcodes.ALOAD && code.get(index).operand() == slot;
             if (isLoad && !isReadingUse(recordType, code, index + 1, depth)) {
                 return false;
             }
@@ -105,12 +106,20 @@ List<Component> preserved = new ArrayList<>();
             case Opcodes.IFNULL, Opcodes.IFNONNULL, Opcodes.ARRAYLENGTH -> true;
             case Opcodes.PUTFIELD ->
                 use.owner().equals(Type.getInternalName(recordType))
-                        && code.stream().skip(index).allMatch(later -> later.opcode() == Opcodes.PUTFIELD || later.name().isEmpty());
-            case Opcodes.INVOKEVIRTUAL -> use.owner().startsWith("[") && use.name().equals("clone");
+                        && code.stream()
+                                .skip(index)
+                                .allMatch(later -> later.opcode() == Opcodes.PUTFIELD
+                                        || later.name().isEmpty());
+            case Opcodes.INVOKEVIRTUAL ->
+                use.owner().startsWith("[") && use.name().equals("clone");
             case Opcodes.ASTORE -> isOnlyRead(recordType, code, use.operand(), depth + 1);
             case Opcodes.INVOKESTATIC -> {
-                int lastSlot = Stream.of(Type.getArgumentTypes(use.descriptor())).mapToInt(Type::getSize).sum() - 1;
-                List<Instruction> callee = MethodCode.readInstructions(recordType.getClassLoader(), use.owner(), use.name(), use.descriptor());
+                int lastSlot = Stream.of(Type.getArgumentTypes(use.descriptor()))
+                                .mapToInt(Type::getSize)
+                                .sum()
+                        - 1;
+                List<Instruction> callee = MethodCode.readInstructions(
+                        recordType.getClassLoader(), use.owner(), use.name(), use.descriptor());
                 yield isOnlyRead(recordType, callee, lastSlot, depth + 1);
             }
             default ->

@@ -166,7 +166,8 @@ final class HomeInferenceTest {
         record Groups(List<Sorted> groups) {}
 
         assertFalse(ConstructorAnalysis.mayChangeValues(Checked.class));
-        for (Class<?> type : List.of(Sorted.class, Incremented.class, SortedField.class, SortedNested.class, Groups.class)) {
+        for (Class<?> type :
+                List.of(Sorted.class, Incremented.class, SortedField.class, SortedNested.class, Groups.class)) {
             assertTrue(ConstructorAnalysis.mayChangeValues(type), type.getSimpleName());
         }
     }

@@ -1,8 +1,8 @@
 package io.hotshard.server.deploy;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.hotshard.server.application.CounterJar.BASE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -147,7 +147,9 @@ final class SchemaComparisonTest {
 
     @Test
     void needsNoSecondFingerprintForPurchases() {
-        assertFalse(new Catalog(new TicketingApplication()).findSignature("purchaseSeats").mayChangeArguments());
+        assertFalse(new Catalog(new TicketingApplication())
+                .findSignature("purchaseSeats")
+                .mayChangeArguments());
     }
 
     private static void assertProblem(String expectedText, List<String> problems) {

@@ -64,8 +64,7 @@ final class DetectorProcess {
     }
 
     private static String createClassPath(String detector, Path classDirectory) {
-        List<String> entries =
-                new ArrayList<>(List.of(classDirectory.toString(), System.getProperty("java.class.path")));
+        List<String> entries = new ArrayList<>(List.of(classDirectory.toString(), Mutation.getClassPath()));
         if (!detector.equals(SIMULATION)) {
             entries.add(Mutation.getModuleDirectory(detector)
                     .resolve("target/test-classes")

@@ -1,5 +1,6 @@
 package io.hotshard.testkit.mutation;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -59,6 +60,11 @@ record Mutation(String defect, String className, String original, String replace
                     "update mutations.txt: " + className + " has matchCount=" + matchCount + " for: " + original);
         }
         return matcher.replaceFirst(Matcher.quoteReplacement(replacement));
+    }
+
+    /** Returns this process's class path, plus the server's classes, on which the test kit does not depend. */
+    static String getClassPath() {
+        return System.getProperty("java.class.path") + File.pathSeparator + REPOSITORY.resolve("server/target/classes");
     }
 
     /** sourceSet is main or test. */

@@ -59,7 +59,7 @@ final class MutationCheck {
         String[] arguments = {
             "-proc:none",
             "-cp",
-            System.getProperty("java.class.path"),
+            Mutation.getClassPath(),
             "-d",
             source.getParent().toString(),
             source.toString()
