@@ -58,13 +58,21 @@ The waiver can thus end before the shard serves, so the command repeats it four 
 **A wrong guess.** A candidate at first remembered every answer of a voter. In seed 8 of `list-append-control`, the voter's disk was
 emptied after it had answered, and no declaration took effect. Only answers since the last declaration count now.
 
+`--accept-data-loss` also waives the stopped witnesses of shards that have a leader. It at first did not, and a released procedure, one command after a
+power loss, left shards waiting (`CommandLineTest.oneRecoverResumesAllShardsAfterPowerLossWithOneMachineGone`).
+
 `status` lists the stopped witnesses of a shard without a leader too. The first version named only the voters, and its command then stopped
 at the witnesses. With arbiters, the new leader's log must also reach each surviving arbiter's position; their votes will ensure that.
 
 ## Kept suffixes
 A replica copies entries above its commit index before it drops them, if its leader has a later recovery epoch, or has committed a
-timeline that this voter's log lacks. After an ordinary power loss, the timeline's first entry commits only with every voter, so there is
-no report; the simulator checks that in each seed with a fixed placement and intact disks. The second condition also covers a majority that restarted from copies.
+timeline that needed all voters, and that this voter's log lacks. The voter was then waived, or replaced by a copy. After an ordinary power loss
+it has the timeline, so there is no report; the simulator checks that in each seed with a fixed placement and intact disks.
+
+**A wrong guess.** At first every timeline counted. That check then failed in a `ticketing` seed: a leader also starts a timeline while it merely has not heard from
+a verified majority, and then commits it with that majority. The ID's lowest bit now says that too few registered processes remain for
+one. Released IDs are odd, so the format is unchanged. A header names only the latest timeline, so such a needless one can hide an earlier
+one from a voter that missed both. It cannot hide a recovery epoch.
 
 Truncation is only one of four ways to drop them. The others are a checkpoint's installation, the reset of a log without a checkpoint, and
 the deletion of a replica that was replaced meanwhile. The copy is a write of the log's queue, so it is durable before a truncation. A transfer or a deletion

@@ -37,7 +37,6 @@ final class DestroyedNodesRecovery {
 
     /** Prints the outcome, and returns whether all selected shards serve. */
     boolean resumeShards(ClusterSurvey firstSurvey, PrintWriter output) throws IOException, InterruptedException {
-        destroyedNodeIds.forEach(nodeId -> checkDeclaration(nodeId, firstSurvey));
         SortedSet<Integer> resumedShardIds = new TreeSet<>();
         long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
         ClusterSurvey survey = firstSurvey;
@@ -70,7 +69,7 @@ final class DestroyedNodesRecovery {
     }
 
     /** Throws ConfigurationException if survey contradicts that nodeId was destroyed. */
-    private static void checkDeclaration(int nodeId, ClusterSurvey survey) {
+    static void checkDeclaration(int nodeId, ClusterSurvey survey) {
         Optional<NodeSummary> node = survey.status().nodes().stream()
                 .filter(candidate -> candidate.nodeId() == nodeId)
                 .findAny();
@@ -91,7 +90,7 @@ final class DestroyedNodesRecovery {
         return new ConfigurationException("nothing was changed, because node " + nodeId + " " + reason);
     }
 
-    private static DestroyedNodesPlan createPlan(ShardSummary shard, ClusterSurvey survey) {
+    static DestroyedNodesPlan createPlan(ShardSummary shard, ClusterSurvey survey) {
         return new DestroyedNodesPlan(
                 survey.surveyReplicas(shard), survey.reportsByNodeId().keySet());
     }

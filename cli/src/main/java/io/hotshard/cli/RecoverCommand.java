@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.recovery.RecoveryStep;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Frames;
@@ -85,14 +86,17 @@ final class RecoverCommand extends ClusterCommand {
         }
         RecoveryAdvice.describeCommand(survey.status().listAllShards(), survey.reportsByNodeId())
                 .ifPresent(advice -> getErrorOutput().println("Some " + advice + ", which accepts no data loss."));
-        List<ShardSummary> shards =
-                shardId == null ? listShardsInNeed(survey) : List.of(getRecoverableShard(survey, shardId));
-        if (shards.isEmpty()) {
-            throw new ConfigurationException("no shard needs a recovery with --accept-data-loss");
+        List<RecoveryStep> witnessWaivers = listWitnessWaivers(survey);
+        List<ShardSummary> shards = shardId == null
+                ? listShardsInNeed(survey)
+                : witnessWaivers.isEmpty() ? List.of(getRecoverableShard(survey, shardId)) : List.of();
+        if (shards.isEmpty() && witnessWaivers.isEmpty()) {
+            throw new ConfigurationException("no shard needs a recovery");
         }
-        if (!recoverShards(admin, survey, shards)) {
+        if (!recoverShards(admin, survey, shards, witnessWaivers)) {
             return FAILURE;
         }
+        boolean haveWaitingShardsResumed = witnessWaivers.isEmpty() || waiveWitnesses(admin, witnessWaivers);
         List<Integer> shardIds = shards.stream().map(ShardSummary::shardId).toList();
         waitUntilServing(admin, shardIds);
         ClusterSurvey result = waitForLossReports(admin, survey, shardIds);
@@ -114,12 +118,22 @@ final class RecoverCommand extends ClusterCommand {
         }
         RecoveryAdvice.describeCommand(result.status().listAllShards(), result.reportsByNodeId())
                 .ifPresent(advice -> getOutput().println("Other " + advice));
-        return SUCCESS;
+        return haveWaitingShardsResumed ? SUCCESS : FAILURE;
+    }
+
+    private boolean waiveWitnesses(AdminClient admin, List<RecoveryStep> waivers)
+            throws IOException, InterruptedException {
+        List<Integer> nodeIds =
+                waivers.stream().flatMap(step -> step.waivedNodeIds().stream()).toList();
+        List<Integer> shardIds = waivers.stream().map(RecoveryStep::shardId).toList();
+        return new DestroyedNodesRecovery(admin, nodeIds, shardIds::contains)
+                .resumeShards(admin.surveyCluster(), getOutput());
     }
 
     private boolean resumeWithoutNodes(AdminClient admin, ClusterSurvey survey, List<Integer> nodeIds)
             throws IOException, InterruptedException {
         ShardSummary selectedShard = shardId == null ? null : getShard(survey.status(), shardId);
+        nodeIds.forEach(nodeId -> DestroyedNodesRecovery.checkDeclaration(nodeId, survey));
         return new DestroyedNodesRecovery(admin, nodeIds, id -> selectedShard == null || id == selectedShard.shardId())
                 .resumeShards(survey, getOutput());
     }
@@ -191,7 +205,11 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     /** Prints the risks, and returns false unless they are accepted. */
-    private boolean recoverShards(AdminClient admin, ClusterSurvey survey, List<ShardSummary> selectedShards)
+    private boolean recoverShards(
+            AdminClient admin,
+            ClusterSurvey survey,
+            List<ShardSummary> selectedShards,
+            List<RecoveryStep> witnessWaivers)
             throws IOException {
         List<ShardSummary> shards = Stream.concat(
                         Stream.ofNullable(survey.status().directory()).filter(RecoverCommand::needsAndAllowsRecovery),
@@ -203,6 +221,11 @@ final class RecoverCommand extends ClusterCommand {
                 .forEach(shard -> new ForcedElection(shard, survey).checkObstacles());
         shards.forEach(shard -> requireUnusedIdEpoch(survey, shard.shardId()));
         shards.forEach(shard -> getErrorOutput().print(describeRisk(shard, survey)));
+        witnessWaivers.forEach(step -> getErrorOutput()
+                .println("Shard " + step.shardId() + " waits for the unreachable nodes "
+                        + step.waivedNodeIds()
+                        + ". Recovery resumes it without them. If its replicas were restored from copies,"
+                        + " it then SERVES THEIR OLD STATE."));
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
             return false;
@@ -216,6 +239,15 @@ final class RecoverCommand extends ClusterCommand {
                 current -> dataShards.stream().allMatch(shard -> hasLatestDirectory(shard, current)), ELECTION_TIMEOUT);
         electLeaders(admin, latestSurvey, dataShards);
         return true;
+    }
+
+    /** Returns a step for each selected shard that has a leader, and waits for stopped witnesses. */
+    private List<RecoveryStep> listWitnessWaivers(ClusterSurvey survey) {
+        return survey.status().shards().stream()
+                .filter(shard -> shard.leaderNodeId() != null && (shardId == null || shardId == shard.shardId()))
+                .map(shard -> DestroyedNodesRecovery.createPlan(shard, survey))
+                .flatMap(plan -> plan.listSteps(plan.getMissingNodeIds()).stream())
+                .toList();
     }
 
     /** Omits a shard that is only electing a leader. */

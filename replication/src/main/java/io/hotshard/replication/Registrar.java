@@ -1,7 +1,9 @@
 package io.hotshard.replication;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Makes a leader log the identities of its replicas: one entry registers a new process, and another confirms that the
@@ -36,7 +38,8 @@ final class Registrar {
             return;
         }
         if (addsProcess(configuration.registry(), registry) && !replicators.hasVerifiedMajority()) {
-            registry = registry.withTimeline(new Timeline(context.drawId(), registry.index()));
+            registry = registry.withTimeline(Timeline.createTimeline(
+                    context.drawId(), registry.index(), needsAllVoters(configuration, registry)));
         }
         configurationAppender.accept(configuration.withRegistry(registry));
     }
@@ -61,10 +64,25 @@ final class Registrar {
         return registry.withRegistration(entryIndex, forced ? added.toConfirmed() : added);
     }
 
+    /** Until the entry of newRegistry commits, only the processes that were registered before it can be verified. */
+    private boolean needsAllVoters(Configuration configuration, Registry newRegistry) {
+        List<Integer> continuingNodeIds = newRegistry.registrations().stream()
+                .filter(registration -> !isNewProcess(configuration.registry(), registration))
+                .map(Registration::nodeId)
+                .filter(nodeId -> !context.isWaived(nodeId))
+                .toList();
+        return Stream.of(configuration.voterNodeIds(), configuration.outgoingVoterNodeIds())
+                .allMatch(voters ->
+                        voters.stream().filter(continuingNodeIds::contains).count()
+                                < Quorum.getMajoritySize(voters.size()));
+    }
+
     private static boolean addsProcess(Registry oldRegistry, Registry newRegistry) {
-        return newRegistry.registrations().stream().anyMatch(registration -> {
-            Registration previous = oldRegistry.findRegistration(registration.nodeId());
-            return previous == null || previous.directoryId() != registration.directoryId();
-        });
+        return newRegistry.registrations().stream().anyMatch(registration -> isNewProcess(oldRegistry, registration));
+    }
+
+    private static boolean isNewProcess(Registry oldRegistry, Registration registration) {
+        Registration previous = oldRegistry.findRegistration(registration.nodeId());
+        return previous == null || previous.directoryId() != registration.directoryId();
     }
 }

@@ -324,7 +324,8 @@ final class ReplicaContext {
         }
         Timeline timeline = leaderHeader.commitPoint().timeline();
         long commitIndex = applier.getCommitIndex();
-        boolean hasMissedTimeline = timeline.startIndex() > commitIndex
+        boolean hasMissedTimeline = timeline.needsAllVoters()
+                && timeline.startIndex() > commitIndex
                 && membership
                         .findConfigurationAt(commitIndex)
                         .listMemberNodeIds()

@@ -10,6 +10,19 @@ import io.hotshard.api.codec.ByteWriter;
 public record Timeline(long id, long startIndex) {
     static final Timeline INITIAL = new Timeline(0, 0);
 
+    /** oddId is random. See {@link #needsAllVoters}, which the ID's lowest bit stores. */
+    static Timeline createTimeline(long oddId, long startIndex, boolean needsAllVoters) {
+        return new Timeline(needsAllVoters ? oddId << 1 : oddId, startIndex);
+    }
+
+    /**
+     * Returns whether no verified majority can commit the first entry. A voter that lacks that committed entry was then
+     * waived, or replaced by a copy. Other timelines can also start while a leader only has not heard from such a majority.
+     */
+    boolean needsAllVoters() {
+        return (id & 1) == 0;
+    }
+
     static Timeline readFrom(ByteReader reader) {
         return new Timeline(reader.readLong(), reader.readLong());
     }

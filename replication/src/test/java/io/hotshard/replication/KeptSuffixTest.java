@@ -19,6 +19,7 @@ final class KeptSuffixTest {
     private final TestCluster cluster = TestCluster.startCluster(1, 3, 0);
     private final TestNode returningNode = cluster.getNode(0);
     private final List<TestNode> survivors = List.of(cluster.getNode(1), cluster.getNode(2));
+    private final TestNode.Backup copyWithoutSuffix = returningNode.createBackup();
     private String fileName;
 
     @BeforeEach
@@ -100,6 +101,43 @@ final class KeptSuffixTest {
         cluster.waitUntilConverged();
 
         assertEquals(List.of(), listKeptFiles());
+    }
+
+    /** The new leader starts the timeline because it has not heard from node 4, with which it then commits. */
+    @Test
+    void keepsNothingAfterTimelineThatVerifiedMajorityCommitted() throws IOException {
+        TestCluster fiveVoters = TestCluster.startCluster(1, 5);
+        TestNode firstLeader = fiveVoters.getNode(0);
+        fiveVoters.isolateNode(firstLeader);
+        firstLeader.appendBatch(10);
+        fiveVoters.runForMs(10);
+        firstLeader.losePower();
+        fiveVoters.isolateNode(fiveVoters.getNode(4));
+        TestNode leader = fiveVoters.waitForLeader();
+        long timelineId = leader.replica.getTimelineId();
+        fiveVoters.getNode(3).losePower();
+        fiveVoters.getNode(3).startProcess();
+        fiveVoters.waitUntil(200, () -> leader.replica.getTimelineId() != timelineId);
+        fiveVoters.healNetwork();
+        fiveVoters.waitUntilConverged();
+
+        firstLeader.startProcess();
+        fiveVoters.waitUntilConverged();
+
+        assertEquals(List.of(), LogListing.readFrom(firstLeader.files).abandonedSuffixNames());
+    }
+
+    @Test
+    void keepsSuffixOfOriginalDirectoryAfterAllVotersResumedFromCopies() throws IOException {
+        TestNode.Backup original = returningNode.createBackup();
+        returningNode.restartFrom(copyWithoutSuffix);
+        survivors.forEach(node -> node.restartFrom(node.createBackup()));
+        cluster.waitUntilConverged();
+
+        returningNode.restartFrom(original);
+        cluster.waitUntilConverged();
+
+        assertEquals(List.of(fileName), listKeptFiles());
     }
 
     private void recoverSurvivors(boolean forced) {

@@ -234,7 +234,7 @@ final class SimulatedShard {
         }
     }
 
-    /** With a fixed placement and intact disks, every timeline starts with the vote of each replica's directory. */
+    /** With a fixed placement and intact disks, no voter misses a timeline that needs all voters. */
     void checkNoSuffixIsKeptWithoutDamage() {
         if (openCountsAtDamage.isEmpty()
                 && collectStatuses().stream()

@@ -158,7 +158,8 @@ final class MockCluster implements AutoCloseable {
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "writeRefusal": %s, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": [],
-                  "witnesses": {"awaitedNodeIds": [], "conflictingNodeIds": []}},
+                  "witnesses": {"state": "CHECKED", "awaitedNodeIds": [], "awaitedShardIds": [], "conflictingNodeIds": []}},
+                 "witnessNodeIds": [], "abandonedLogFiles": [],
                  "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
                  "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": %b, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
