@@ -77,6 +77,7 @@ final class BackupChecker {
             cluster.getRequests().retryAnsweredWrites(restored.getRequests(), backup.startNs(), expiryFloorMs);
             restored.waitUntilQuiet(Simulation.SCHEDULED_CALL_HORIZON_MS, TIMEOUT_MS);
             workload.checkBackup(new BackupContent(backup.startNs(), true, restored.getRequests()::exportTable));
+            workload.checkRestoredCluster(restored.getRequests());
         }
     }
 

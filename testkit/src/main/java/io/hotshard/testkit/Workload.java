@@ -43,4 +43,7 @@ public interface Workload {
      * runs after {@link #checkInvariants}.
      */
     default void checkBackup(BackupContent content) {}
+
+    /** Can make further calls to a cluster that was restored from a backup, and runs the first version. It runs last. */
+    default void checkRestoredCluster(Requests requests) {}
 }

@@ -89,6 +89,11 @@ class SimulationTest {
     }
 
     @Test
+    void executesRequestsOnceWhileDeploysChangeTheirHomes() {
+        runSeeds("computed-homes", ComputedHomeWorkload::new, SimulationMode.DEPLOYS);
+    }
+
+    @Test
     void deploysVersionsAndReplaysThemIdentically() {
         List<SeedResult> results =
                 SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, SimulationMode.DEPLOYS);
