@@ -328,7 +328,6 @@ public final class ShardReplica implements AutoCloseable {
         leadership.startDraining();
     }
 
-    /** Stops executing calls for durationMs while replication continues, to rehearse a failover with a backlog. */
     /** Returns false unless this replica leads and can take the command. onCommit never runs if it steps down first. */
     public boolean resetFutureFloor(Runnable onCommit) {
         LeaderAccess leader = engine.openLeaderAccess();
@@ -339,6 +338,7 @@ public final class ShardReplica implements AutoCloseable {
         return leader != null;
     }
 
+    /** Stops executing calls for durationMs while replication continues, to rehearse a failover with a backlog. */
     public void stallExecutor(long durationMs) {
         engine.stallExecutor(durationMs);
     }

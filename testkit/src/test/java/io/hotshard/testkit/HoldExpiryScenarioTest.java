@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import org.junit.jupiter.api.Test;
 import static io.hotshard.testkit.TicketingScenario.PRICE_CENTS;
 import static io.hotshard.testkit.TicketingScenario.requireOk;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -33,9 +34,17 @@ final class HoldExpiryScenarioTest {
     @AutoClose
     private final TicketingScenario scenario = new TicketingScenario(1, 3, 1);
 
-    @ParameterizedTest(name = "checksOut={0}, isSameFan={1}")
-    @CsvSource({"true, true", "false, false"})
-    void freesSeatAndFanLimitWithHoldNotFound(boolean checksOut, boolean isSameFan) {
+    @Test
+    void freesFanLimitWithRefusedCheckout() {
+        checkPurchaseAfter(Functions.CHECKOUT_HOLD, true);
+    }
+
+    @Test
+    void freesSeatWithRefusedRelease() {
+        checkPurchaseAfter(Functions.RELEASE_HOLD, false);
+    }
+
+    private void checkPurchaseAfter(TransactionFunction<HoldRequest, ?> function, boolean isSameFan) {
         long[] fanIds = scenario.createWallets(0, 2);
         HoldRequest hold = holdAllSeats(fanIds[0]);
         scenario.cluster.getNodes().forEach(node -> node.crashProcess(false));
@@ -45,9 +54,7 @@ final class HoldExpiryScenarioTest {
             scenario.cluster.runFor(1);
         }
 
-        Result<?> result =
-                checksOut ? callFunction(Functions.CHECKOUT_HOLD, hold) : callFunction(Functions.RELEASE_HOLD, hold);
-        assertEquals("HOLD_NOT_FOUND", result.getStatus());
+        assertEquals("HOLD_NOT_FOUND", callFunction(function, hold).getStatus());
         // The backlog has freed seat 0, so only the fan's limit can refuse it.
         SeatRequest purchase = isSameFan
                 ? SeatRequest.ofSeats(EVENT_ID, fanIds[0], 0)
