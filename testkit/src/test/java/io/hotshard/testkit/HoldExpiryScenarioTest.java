@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import org.junit.jupiter.api.Test;
 import static io.hotshard.testkit.TicketingScenario.PRICE_CENTS;
 import static io.hotshard.testkit.TicketingScenario.requireOk;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,8 +20,7 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** All holds of an event expire during an outage, which leaves a backlog of scheduled calls. */
 final class HoldExpiryScenarioTest {
