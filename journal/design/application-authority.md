@@ -53,7 +53,7 @@ timeout of 1 s, and waited for their virtual threads without a limit. A guess wa
 272 fresh JVMs that made those requests showed none.
 
 The dependency is gone whatever stalled it. The deployment arrives with the cluster state, and without a deploy the configuration supplies all its bytes.
-`ApplicationDistributionTest.givesApplicationOfInitWithoutHttpRequestToPeer` makes every such request fail. The remaining requests use platform threads.
+`ApplicationDistributionTest.givesApplicationOfInitWithoutHttpRequestToPeer` makes every such request fail, and fails on b781a51f. The remaining requests use platform threads.
 
 ## Simulation
 
@@ -84,4 +84,5 @@ A rollback needs one more `Release` in the record; `listBlobs` then keeps its ja
 | `ApplicationChangeTest` | A replacement applies to all nodes. It waits for revision 1, before which a refusal comes after the start. It no longer expects a message that names version 0. |
 | `ApplicationDistributionTest` | An emptied node stores the running jar instead of the replaced one. Lost histories became lost directories. |
 | `DeployRemnantTest` | An interrupted deploy completes; one that cannot is reported. Replaced jars and documents are deleted. |
+| `ConnectionTest` | It expects the directory's version after revision 1, instead of version 1 |
 | `TableResolverTest` | `export` needs no `--application` for a configured jar |

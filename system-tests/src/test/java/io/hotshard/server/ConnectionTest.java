@@ -10,6 +10,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.net.Addresses;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.recovery.RecoveryStep;
 import io.hotshard.cluster.recovery.RecoveryStep.Action;
 import io.hotshard.protocol.CallError;
@@ -158,12 +159,17 @@ final class ConnectionTest {
 
     @Test
     void answersCallToAbsentShardWithDirectoryVersion() throws IOException {
+        // The deployment is the last change of a new cluster's directory.
+        long expectedVersion = cluster.admin
+                .waitForState(
+                        state -> state.getSettings().stream().anyMatch(SettingRecord::applied), TestCluster.TIMEOUT)
+                .getVersion();
         try (FrameSocket socket = FrameSocket.connectClient(cluster.file, cluster.file.token())) {
             for (int shardId : new int[] {1, -1, Integer.MAX_VALUE}) {
                 socket.sendFrame(createReadFrame(shardId));
                 CallError error = socket.receiveCallError();
                 assertEquals(ErrorCode.UNAVAILABLE, error.code());
-                assertEquals(1, error.directoryVersion());
+                assertEquals(expectedVersion, error.directoryVersion());
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.hotshard.server.warmup;
 
-import io.hotshard.api.Application;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -21,7 +20,7 @@ public final class WarmUps {
     private final Path directory;
     private final WarmUp first;
     private WarmUp latest;
-    private Application latestApplication;
+    private LoadedApplication latestApplication;
 
     public WarmUps(NodeConfig config, LoadedApplication application, @Nullable NodeTls tls, Path directory) {
         this.config = config;
@@ -29,7 +28,7 @@ public final class WarmUps {
         this.directory = directory;
         this.first = new WarmUp(config, application, tls);
         this.latest = first;
-        this.latestApplication = application.application();
+        this.latestApplication = application;
     }
 
     /** A later warm-up does not count, because it runs on all nodes at once and none is a better leader. */
@@ -45,10 +44,10 @@ public final class WarmUps {
 
     /** Warms up a new version once the node is idle. Until then, real calls compile it and need the CPU time. */
     public synchronized void followApplication(LoadedApplication application) {
-        if (application.application().getClass() == latestApplication.getClass()) {
+        if (isLatestApplication(application)) {
             return;
         }
-        latestApplication = application.application();
+        latestApplication = application;
         if (latest.cancelAndWait()) {
             latest = new WarmUp(config, application, tls);
             latest.startInBackground(directory, () -> !WarmUp.isProcessIdle());
@@ -61,5 +60,14 @@ public final class WarmUps {
 
     public synchronized void cancelAndWait() {
         latest.cancelAndWait();
+    }
+
+    /** The bundled application can get a new version, and a configured jar has version 0 even if another one runs. */
+    private boolean isLatestApplication(LoadedApplication loaded) {
+        return loaded.application().equals(latestApplication.application())
+                || (loaded.application().getClass()
+                                == latestApplication.application().getClass()
+                        && loaded.catalog().getVersion()
+                                == latestApplication.catalog().getVersion());
     }
 }
