@@ -76,7 +76,7 @@ A rollback needs one more `Release` in the record; `listBlobs` then keeps its ja
 | Test | Change |
 |---|---|
 | `IncompatibleFirstStartTest` | Only the mark is removed |
-| `UnuploadedJarTest` | Its mock served the deleted history. A real node now crashes, and a new case stages a jar that no node has. |
+| `UnuploadedJarTest` | Its mock served the deleted history. A real node now crashes, and is declared destroyed since it is a witness. A new case stages a jar that no node has. |
 | `ReplacedJarUploadTest` | Deleted with announcements; that new case is stricter |
 | `RetainedVersionsTest` | `DeploymentConverterTest` has the cases of released data; the others tested deleted code |
 | `ReplacedJarRetryTest` | Nodes no longer run different configured jars. It retries through every node across a replacement and a missed rollback. |

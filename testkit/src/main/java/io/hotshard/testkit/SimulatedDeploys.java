@@ -255,7 +255,7 @@ final class SimulatedDeploys {
         try {
             deployJar(node, jar, uploader);
         } catch (IOException e) {
-            events.trace("the deploy of {} fails: {}", jar, e.getMessage());
+            events.trace("the deploy of {} fails: {}", jar, e.toString());
         }
     }
 

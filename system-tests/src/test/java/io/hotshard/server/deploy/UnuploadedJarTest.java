@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
+import io.hotshard.cli.CommandRunner;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.server.TestCluster;
@@ -84,6 +85,9 @@ final class UnuploadedJarTest {
         for (int nodeId = 2; nodeId < NODE_COUNT; nodeId++) {
             cluster.startNode(nodeId);
         }
+        // Node 0 is a witness of the shard, which would otherwise wait for it.
+        CommandRunner.runCommand(
+                0, "recover", "--destroyed-nodes=0", "--cluster=" + directory.resolve("cluster/cluster.json"));
     }
 
     /** Retries while the shard elects its leader. */
