@@ -24,6 +24,8 @@ The directory's `Deployment` names the application in all three cases. `cluster/
   nothing, and a deploy repairs a cluster whose running jar is lost or no longer loads.
 - The bundled application is a release without a jar, identified by its schema. It runs from the class path without guards, as before.
   A release with another schema proposes it like a replaced jar.
+- `restore` is the only unchecked change. It refuses to redefine a function while a node is down, whose front end would encode
+  that function's calls by the replaced schema until it learned of the restore.
 
 ## Options
 

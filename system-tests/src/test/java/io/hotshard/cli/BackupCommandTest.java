@@ -212,6 +212,23 @@ final class BackupCommandTest {
         }
     }
 
+    @Test
+    void requiresAllNodesToRedefineAFunction() throws Exception {
+        Path backup = directory.resolve("backup");
+        Path jarFile =
+                CounterJar.BASE.replaceCode("\"increment\"", "\"depositFunds\"").buildJar(directory);
+        try (TestCluster _ = startCluster("source", 1, Transport.PLAINTEXT, jarFile);
+                TestCluster target = startCluster("target", 3, Transport.PLAINTEXT, null)) {
+            runCommand(0, "source", "backup --directory " + backup);
+            target.stopNode(2);
+
+            assertFailure("start or remove nodes [2]", "target", "restore --directory " + backup);
+
+            target.startAllNodes();
+            runCommand(0, "target", "restore --directory " + backup);
+        }
+    }
+
     /** The first restore is suspended when all shards have stopped serving, and before it installs the application. */
     @Test
     void keepsNewerJarWhenASuspendedRestoreResumes() throws Exception {
