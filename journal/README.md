@@ -38,7 +38,9 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [Loans](design/loans.md)
 - [The log's files](design/log.md)
+- [One memory budget](design/memory-budget.md)
 - [What operators see during a sale](design/monitoring.md)
+- [One node runtime for the server and the simulator](design/node-runtime.md)
 - [Placement, popular events and the defaults at scale](design/placement.md)
 - [Pulled against pushed loans](design/pushed-loans.md)
 - [A radix trie with dense pages](design/radix-trie.md)
@@ -320,6 +322,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Storage
 
+- [A follower whose files were removed dropped its rows if a checkpoint was due](bugs/storage/checkpoint-after-removed-files.md)
 - [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
 - [A full disk and a power loss left a shard without a leader](bugs/storage/discard-blocks-restart.md)

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,20 +33,32 @@ class DataLossSimulationTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
+    void detectsAndSettlesEveryLossWithWitnesses(long seed) {
+        runSeed(seed, true);
+    }
+
+    /** The shards' comparisons with each other must suffice, since witnesses can lose their records too. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
     void detectsAndSettlesEveryLoss(long seed) {
+        runSeed(seed, false);
+    }
+
+    private void runSeed(long seed, boolean hasWitnesses) {
         random = new SplittableRandom(seed);
         shardCount = random.nextInt(2, 5);
         ClusterOptions drawn = ClusterOptions.drawOptions(random, false);
         simulation = new DataLossCluster(
                 seed,
                 new ClusterOptions(
-                        drawn.nodeCount(),
-                        shardCount,
-                        drawn.replicaCount(),
-                        drawn.clientCount(),
-                        drawn.maxLatencyMs(),
-                        drawn.maxDiskDelayMs(),
-                        drawn.shardOptions()));
+                                drawn.nodeCount(),
+                                shardCount,
+                                drawn.replicaCount(),
+                                drawn.clientCount(),
+                                drawn.maxLatencyMs(),
+                                drawn.maxDiskDelayMs(),
+                                drawn.shardOptions())
+                        .withScripted(!hasWitnesses));
         for (int round = 0; round < ROUND_COUNT; round++) {
             runRound();
         }
@@ -76,7 +89,17 @@ class DataLossSimulationTest {
         simulation.cluster.runFor(DETECTION_TIMEOUT_MS);
 
         List<Conflict> conflicts = simulation.collectConflicts();
-        for (int shardId : conflicts.stream().map(Conflict::shardId).distinct().toList()) {
+        Stream<Integer> suspendedShardIds = simulation
+                .streamShardIds()
+                .boxed()
+                .filter(shardId -> !simulation
+                        .getHistoryStatus(shardId)
+                        .witnesses()
+                        .conflictingNodeIds()
+                        .isEmpty());
+        for (int shardId : Stream.concat(conflicts.stream().map(Conflict::shardId), suspendedShardIds)
+                .distinct()
+                .toList()) {
             assertTrue(!forced && lostShardIds.contains(shardId), "shardId=" + shardId + " reports " + conflicts);
             simulation.acceptDataLoss(shardId);
             runLoad(300);

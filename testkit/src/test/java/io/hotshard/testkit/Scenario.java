@@ -65,14 +65,16 @@ final class Scenario implements AutoCloseable {
     }
 
     private Scenario(ShardOptions shardOptions, long heapBytes) {
-        this(shardOptions, heapBytes, 0);
+        this(shardOptions, heapBytes, 0, true);
     }
 
-    private Scenario(ShardOptions shardOptions, long heapBytes, long wallOffsetMs) {
+    private Scenario(ShardOptions shardOptions, long heapBytes, long wallOffsetMs, boolean scripted) {
         cluster = new SimulatedCluster(
                 1,
                 new CounterApplication(),
-                new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions).withHeapBytes(heapBytes));
+                new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions)
+                        .withHeapBytes(heapBytes)
+                        .withScripted(scripted));
         setWallOffsetMs(wallOffsetMs);
         network = new ScriptedNetwork(cluster);
         cluster.getNetwork().setFrameFilter(network);
@@ -96,7 +98,19 @@ final class Scenario implements AutoCloseable {
     /** The nodes' clocks differ by wallOffsetMs from the one that created the cluster. */
     static Scenario startWithWallOffset(long resultRetentionMs, long wallOffsetMs) {
         return new Scenario(
-                createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB), HeapBudget.DEFAULT_BYTES, wallOffsetMs);
+                createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB),
+                HeapBudget.DEFAULT_BYTES,
+                wallOffsetMs,
+                true);
+    }
+
+    /** Does the same with agents, which are the shards' witnesses. */
+    static Scenario startWithWitnesses(long resultRetentionMs, long wallOffsetMs) {
+        return new Scenario(
+                createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB),
+                HeapBudget.DEFAULT_BYTES,
+                wallOffsetMs,
+                false);
     }
 
     static Scenario startWithResultMemory(long resultMemoryBytes) {

@@ -109,7 +109,7 @@ final class WrongClockSimulationTest {
     }
 
     private void startCluster(long errorMs) {
-        scenario = Scenario.startWithWallOffset(RETENTION_MS, correctOffsetMs + errorMs);
+        scenario = Scenario.startWithWitnesses(RETENTION_MS, correctOffsetMs + errorMs);
         ranges = IntStream.range(0, SHARD_COUNT)
                 .mapToObj(shardId -> scenario.getLeader(shardId)
                         .findStatus()
