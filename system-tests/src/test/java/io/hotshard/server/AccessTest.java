@@ -13,6 +13,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
@@ -221,8 +222,14 @@ final class AccessTest {
         ByteWriter frame = new ByteWriter();
         CallFrame.writeHeader(frame, 0, Priority.NORMAL, (int) TestCluster.TIMEOUT.toMillis());
         CallFrame.writeCall(
-                frame, 1, Functions.LOAD_PAST_FANS.getId(), 0, requestId.highBits(), requestId.lowBits(), new byte[] {-1
-                });
+                frame,
+                1,
+                Functions.LOAD_PAST_FANS.getId(),
+                0,
+                requestId.highBits(),
+                requestId.lowBits(),
+                new byte[] {-1},
+                CallFlags.FOLLOWS_HOME_RECORD);
         return frame.toByteArray();
     }
 

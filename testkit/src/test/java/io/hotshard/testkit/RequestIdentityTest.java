@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 import static io.hotshard.testkit.TallyApplication.MAX_AMOUNT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
@@ -16,9 +17,12 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.SchemaComparison;
+import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.testkit.TallyApplication.Entry;
 import io.hotshard.testkit.TallyApplication.RawEntry;
 import io.hotshard.testkit.TallyApplication.Tally;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -54,6 +58,37 @@ final class RequestIdentityTest {
         assertEquals(
                 expectedResult, cluster.submitCancellation(5, requestId).get().requireResult());
         assertEquals(List.of(expectedResult.getValue()), cluster.exportTallies());
+    }
+
+    /** Each entry's home is its own partition, so no loan makes one shard's copy depend on another's. */
+    @Test
+    void restoresHomeRecordsThatCommittedAfterTheCopyOfTheirShardEnded() throws IOException {
+        cluster.deployCatalog(createCatalog(
+                1, TallyApplication.withHome(entry -> Math.abs(entry.entryId())).function()));
+        List<CallOutcome<Tally>> outcomes = new ArrayList<>();
+        SimulatedBackup backup = new ScriptedCommand(cluster.cluster, (_, _, request) -> {
+                    for (int count = 0; request instanceof BackupMessage.GetBarrier && count < 16; count++) {
+                        outcomes.add(cluster.cluster
+                                .getRequests()
+                                .executeRequest(ADD_RAW_ENTRY, new RawEntry(outcomes.size(), 5)));
+                    }
+                })
+                .takeBackup();
+
+        try (TallyCluster restored = new TallyCluster(TallyApplication.createCatalog(1))) {
+            new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).restoreBackup(backup);
+
+            List<Tally> tallies = restored.exportTallies();
+            assertNotEquals(List.of(), tallies);
+            for (Tally tally : tallies) {
+                RequestId id = outcomes.get((int) tally.entryId()).requestId();
+                CallOutcome<Tally> retry = restored.cluster
+                        .getRequests()
+                        .submitCall(ADD_RAW_ENTRY, new RawEntry(tally.entryId(), 5), id)
+                        .get();
+                assertEquals(tally, retry.requireResult().getValue());
+            }
+        }
     }
 
     @Test

@@ -10,10 +10,12 @@ import io.hotshard.api.RequestId;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.protocol.legacy.LegacyVersion;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.deploy.LegacyBoundProbe;
 import io.hotshard.server.upgrade.ReleasedCluster.Call;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,6 +182,38 @@ class ReleasedDataTest {
             assertResponses(released.reads());
             executeWrites(released.writes());
             assertResponses(released.readsAfterWrites());
+        } finally {
+            cluster.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1e7bf5d/ticketing", "b781a51f/versions"})
+    void restoresLegacyResultsAndTheirBoundFromBackupOfUpgradedCluster(String archiveName, @TempDir Path directory)
+            throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
+        String backupOption = "--directory=" + directory.resolve("upgraded-backup");
+        List<LegacyVersion> expectedVersions;
+        try (TestCluster upgraded = new TestCluster(directory)) {
+            upgraded.startAllNodes();
+            expectedVersions = LegacyBoundProbe.waitForClosedVersions(upgraded);
+            CommandRunner.runCommand(0, "backup", "--cluster=" + directory.resolve("cluster.json"), backupOption);
+        }
+        Path target = directory.resolve("target");
+        cluster = new TestCluster(target, 2, Transport.LOOPBACK, Map.of("resultRetentionMs", 1L << 40));
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        try {
+            cluster.startAllNodes();
+            CommandRunner.runCommand(0, "restore", "--cluster=" + target.resolve("cluster.json"), backupOption);
+
+            assertEquals(expectedVersions, LegacyBoundProbe.waitForClosedVersions(cluster));
+            for (Call read : released.scheduledReads()) {
+                waitUntilEqual(read.response(), () -> sendCall(read));
+            }
+            assertTransfersPayOnce(released.retries());
+            assertResponses(released.retries());
+            assertJavaResults(released.javaRetries(), directory);
+            assertResponses(released.reads());
         } finally {
             cluster.close();
         }
