@@ -147,10 +147,11 @@ final class SimulatedShard {
         List<Integer> nodeIds = createDestroyedNodesPlan().getMissingNodeIds().stream()
                 .filter(this::hasLostDisk)
                 .toList();
-        if (!nodeIds.isEmpty() && findLeader() == null) {
+        List<RecoveryStep> steps = createDestroyedNodesPlan().listSteps(nodeIds);
+        if (!steps.isEmpty() && findLeader() == null) {
             checkRecoveryIsNeeded();
         }
-        declareDestroyedNodes(nodeIds);
+        steps.forEach(this::runRecoveryStep);
     }
 
     private boolean hasLostDisk(int nodeId) {
