@@ -52,8 +52,9 @@ public interface TransactionContext {
     long getTimeMs();
 
     /**
-     * Returns a positive ID of up to 63 bits that no other transaction of the home partition has. It can be part of the key of a lendable
-     * row. IDs increase in commit order, except that a call keeps its ID while it waits for a row with such a key.
+     * Returns a positive ID of up to 63 bits that no other transaction of the home partition has. IDs increase in commit
+     * order, also if one is a key of a new lendable row. The exception is a call that hashes its ID into such a key, or selects a
+     * partition or an existing row by it: that call keeps its ID while it waits for the row.
      */
     long getTransactionId();
 

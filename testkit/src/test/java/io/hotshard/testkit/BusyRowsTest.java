@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Empty;
+import io.hotshard.api.Key;
+import io.hotshard.api.PartitionId;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.ticketing.Functions;
@@ -54,17 +56,27 @@ final class BusyRowsTest {
                         return Functions.PURCHASE_SEATS.getBody().execute(context, request.seats());
                     });
 
-    private static final class FeeApplication implements Application {
+    record LedgerEntry(@PartitionId long houseFanId, @Key long orderId, @Key long eventId) {}
+
+private static final Table<LedgerEntry> LEDGER = Table.defineLendable(200, "ledger", Tables.FAN, LedgerEntry.class);
+
+private static final TransactionFunction<FeePurchaseRequest, Purchase> PURCHASE_WITH_ENTRY = TransactionFunction.define("purchaseWithEntry", FeePurchaseRequest.class, Purchase.class)
+ .homeIn(Tables.EVENT, request -> request.seats().eventId()).rejectWith(Rejection.class).writes((context, request) -> {
+   context.put(LEDGER, new LedgerEntry(request.houseFanId(), context.getTransactionId(), request.seats().eventId()));
+   return Functions.PURCHASE_SEATS.getBody().execute(context, request.seats());
+ });
+
+private static final class FeeApplication implements Application {
         private final Application ticketing = new TicketingApplication();
 
         @Override
         public List<Table<?>> getTables() {
-            return ticketing.getTables();
+            return Stream.concat(ticketing.getTables().stream(), Stream.of(LEDGER)).toList();
         }
 
         @Override
         public List<TransactionFunction<?, ?>> getFunctions() {
-            return Stream.concat(ticketing.getFunctions().stream(), Stream.of(PURCHASE_WITH_FEE))
+            return Stream.concat(ticketing.getFunctions().stream(), Stream.of(PURCHASE_WITH_FEE, PURCHASE_WITH_ENTRY))
                     .toList();
         }
     }
@@ -131,8 +143,46 @@ final class BusyRowsTest {
         }
     }
 
-    @Test
-    void lendsOneWalletToTwelveShards() {
+    @ParameterizedTest(name = "eventCount={0}")
+@ValueSource(ints = {1, SHARD_COUNT})
+void appendsToHouseLedgerFromEverySale(int eventCount) {
+  try (TicketingScenario scenario = startScenario(SHARD_COUNT)) {
+    long[] eventIds = createEvents(scenario, eventCount);
+    long houseFanId = scenario.createWallets(SHARD_COUNT / 2, 1)[0];
+    long[] fanIds = createWallets(scenario, 4 * OTHER_FAN_COUNT);
+    List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
+
+    scenario.runOpenLoop(DURATION_MS, _ -> {
+      for (int count = 0; count < 15; count++) {
+        SeatRequest seats = SeatRequest.ofQuantity(chooseId(eventIds), fanIds[purchases.size() % fanIds.length], 1);
+        purchases.add(scenario.submitCall(PURCHASE_WITH_ENTRY, new FeePurchaseRequest(seats, houseFanId)));
+      }
+    });
+
+    assertP99(MAX_P99_MS, purchases, "purchases");
+    assertEquals(purchases.size(), scenario.cluster.getRequests().exportTable(LEDGER).size());
+  }
+}
+
+@ParameterizedTest(name = "eventCount={0}")
+@ValueSource(ints = {1, 4})
+void sellsEventsOfOneShardToOneFan(int eventCount) {
+  try (TicketingScenario scenario = startScenario(SHARD_COUNT)) {
+    long[] eventIds = LongStream.generate(() -> scenario.createEvent(0)).limit(eventCount).toArray();
+    long fanId = scenario.createWallets(1, 1)[0];
+    List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
+
+    scenario.runOpenLoop(DURATION_MS, _ -> {
+      for (int count = 0; count < 16; count++) { purchases.add(purchaseSeat(scenario, chooseId(eventIds), fanId)); }
+    });
+
+    assertP99(MAX_UNCONTENDED_P99_MS, purchases, "purchases");
+    assertEquals(purchases.size(), scenario.cluster.getRequests().exportTable(Tables.FAN_ORDERS).size());
+  }
+}
+
+@Test
+void lendsOneWalletToTwelveShards() {
         int shardCount = 12;
         try (TicketingScenario scenario = startScenario(shardCount)) {
             long[] eventIds = createEvents(scenario, shardCount);
