@@ -7,6 +7,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.KeyView;
+import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.move.Ownership;
 import java.util.List;
@@ -106,16 +107,16 @@ final class LendingEpochs {
     /** Reports that the open batch may write a row, or ends its loan. */
     void markRowUncommitted(KeyView key) {
         if (isZeroKey(key)) {
-            markUncommitted(key.hashTable(), ZERO_KEY);
+            markUncommitted(hashTable(key), ZERO_KEY);
         } else {
-            markUncommitted(key.hashTable(), OTHER_KEY);
+            markUncommitted(hashTable(key), OTHER_KEY);
             markUncommitted(key.hashKey(), OTHER_KEY);
         }
     }
 
     /** Reports that the open batch ends the loan of interval. */
     void markIntervalUncommitted(KeyView interval) {
-        markUncommitted(interval.hashTable(), INTERVAL);
+        markUncommitted(hashTable(interval), INTERVAL);
     }
 
     /** An epoch that opens later commits no earlier. */
@@ -125,7 +126,12 @@ final class LendingEpochs {
         }
     }
 
-    private static boolean isZeroKey(KeyView key) {
+    /** The tables of one partition get adjacent buckets, which share a cache line. */
+private static int hashTable(KeyView key) {
+ return RowKey.hashKey(key.partitionHash, -1, 0, 0) + key.tableId;
+}
+
+private static boolean isZeroKey(KeyView key) {
         return (key.firstKey | key.secondKey) == 0;
     }
 
@@ -160,11 +166,11 @@ final class LendingEpochs {
     /** An interval counts as overlapping every key of its table. */
     private boolean isUncommitted(KeyInterval key, long committedId) {
         if (!key.isSingleKey()) {
-            return uncommittedRows.containsRow(key.hashTable(), ZERO_KEY | OTHER_KEY | INTERVAL, committedId);
+            return uncommittedRows.containsRow(hashTable(key), ZERO_KEY | OTHER_KEY | INTERVAL, committedId);
         } else if (isZeroKey(key)) {
-            return uncommittedRows.containsRow(key.hashTable(), ZERO_KEY | INTERVAL, committedId);
+            return uncommittedRows.containsRow(hashTable(key), ZERO_KEY | INTERVAL, committedId);
         }
         return uncommittedRows.containsRow(key.hashKey(), OTHER_KEY, committedId)
-                || uncommittedRows.containsRow(key.hashTable(), INTERVAL, committedId);
+                || uncommittedRows.containsRow(hashTable(key), INTERVAL, committedId);
     }
 }

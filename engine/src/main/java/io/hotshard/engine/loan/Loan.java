@@ -51,10 +51,9 @@ final class Loan {
     /** Returns the mask of the lent rows in the table and partition of key. */
     long findRowsOfTable(KeyView key) {
         long tableRowMask = 0;
-        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            tableRowMask |= keys.isInTableAt(Long.numberOfTrailingZeros(mask), key) ? Long.lowestOneBit(mask) : 0;
-        }
-        return tableRowMask;
+        for (int index = Long.SIZE - 1 - Long.numberOfLeadingZeros(rowMask); index >= 0; index--) {
+ if (keys.isInTableAt(index, key)) { tableRowMask |= 1L << index; } }
+return tableRowMask & rowMask;
     }
 
     byte @Nullable [] getExcludedKeys(int rowIndex) {

@@ -52,7 +52,7 @@ final class UncommittedRows {
         changeIds[index] = changeId;
         long olderNumber = newestEntryNumbers[getBucket(keyHash)];
         // A busy table's hash is added for each of its rows, and must not lengthen the searches of its bucket.
-        boolean isReplaced = keyHashes[getIndex(olderNumber)] == keyHash && olderNumber >= firstEntryNumber;
+        boolean isReplaced = olderNumber >= firstEntryNumber && keyHashes[getIndex(olderNumber)] == keyHash;
         olderEntryNumbers[index] = isReplaced ? olderEntryNumbers[getIndex(olderNumber)] : olderNumber;
         newestEntryNumbers[getBucket(keyHash)] = nextEntryNumber++;
     }
