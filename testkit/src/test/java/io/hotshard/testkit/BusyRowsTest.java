@@ -56,22 +56,34 @@ final class BusyRowsTest {
                         return Functions.PURCHASE_SEATS.getBody().execute(context, request.seats());
                     });
 
-    record LedgerEntry(@PartitionId long houseFanId, @Key long orderId, @Key long eventId) {}
+    record LedgerEntry(
+            @PartitionId long houseFanId,
+            @Key long orderId,
+            @Key long eventId) {}
 
-private static final Table<LedgerEntry> LEDGER = Table.defineLendable(200, "ledger", Tables.FAN, LedgerEntry.class);
+    private static final Table<LedgerEntry> LEDGER = Table.defineLendable(200, "ledger", Tables.FAN, LedgerEntry.class);
 
-private static final TransactionFunction<FeePurchaseRequest, Purchase> PURCHASE_WITH_ENTRY = TransactionFunction.define("purchaseWithEntry", FeePurchaseRequest.class, Purchase.class)
- .homeIn(Tables.EVENT, request -> request.seats().eventId()).rejectWith(Rejection.class).writes((context, request) -> {
-   context.put(LEDGER, new LedgerEntry(request.houseFanId(), context.getTransactionId(), request.seats().eventId()));
-   return Functions.PURCHASE_SEATS.getBody().execute(context, request.seats());
- });
+    private static final TransactionFunction<FeePurchaseRequest, Purchase> PURCHASE_WITH_ENTRY =
+            TransactionFunction.define("purchaseWithEntry", FeePurchaseRequest.class, Purchase.class)
+                    .homeIn(Tables.EVENT, request -> request.seats().eventId())
+                    .rejectWith(Rejection.class)
+                    .writes((context, request) -> {
+                        context.put(
+                                LEDGER,
+                                new LedgerEntry(
+                                        request.houseFanId(),
+                                        context.getTransactionId(),
+                                        request.seats().eventId()));
+                        return Functions.PURCHASE_SEATS.getBody().execute(context, request.seats());
+                    });
 
-private static final class FeeApplication implements Application {
+    private static final class FeeApplication implements Application {
         private final Application ticketing = new TicketingApplication();
 
         @Override
         public List<Table<?>> getTables() {
-            return Stream.concat(ticketing.getTables().stream(), Stream.of(LEDGER)).toList();
+            return Stream.concat(ticketing.getTables().stream(), Stream.of(LEDGER))
+                    .toList();
         }
 
         @Override
@@ -144,45 +156,57 @@ private static final class FeeApplication implements Application {
     }
 
     @ParameterizedTest(name = "eventCount={0}")
-@ValueSource(ints = {1, SHARD_COUNT})
-void appendsToHouseLedgerFromEverySale(int eventCount) {
-  try (TicketingScenario scenario = startScenario(SHARD_COUNT)) {
-    long[] eventIds = createEvents(scenario, eventCount);
-    long houseFanId = scenario.createWallets(SHARD_COUNT / 2, 1)[0];
-    long[] fanIds = createWallets(scenario, 4 * OTHER_FAN_COUNT);
-    List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void appendsToHouseLedgerFromEverySale(int eventCount) {
+        try (TicketingScenario scenario = startScenario(SHARD_COUNT)) {
+            long[] eventIds = createEvents(scenario, eventCount);
+            long houseFanId = scenario.createWallets(SHARD_COUNT / 2, 1)[0];
+            long[] fanIds = createWallets(scenario, 4 * OTHER_FAN_COUNT);
+            List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
 
-    scenario.runOpenLoop(DURATION_MS, _ -> {
-      for (int count = 0; count < 15; count++) {
-        SeatRequest seats = SeatRequest.ofQuantity(chooseId(eventIds), fanIds[purchases.size() % fanIds.length], 1);
-        purchases.add(scenario.submitCall(PURCHASE_WITH_ENTRY, new FeePurchaseRequest(seats, houseFanId)));
-      }
-    });
+            scenario.runOpenLoop(DURATION_MS, _ -> {
+                for (int count = 0; count < 15; count++) {
+                    SeatRequest seats =
+                            SeatRequest.ofQuantity(chooseId(eventIds), fanIds[purchases.size() % fanIds.length], 1);
+                    purchases.add(scenario.submitCall(PURCHASE_WITH_ENTRY, new FeePurchaseRequest(seats, houseFanId)));
+                }
+            });
 
-    assertP99(MAX_P99_MS, purchases, "purchases");
-    assertEquals(purchases.size(), scenario.cluster.getRequests().exportTable(LEDGER).size());
-  }
-}
+            assertP99(MAX_P99_MS, purchases, "purchases");
+            assertEquals(
+                    purchases.size(),
+                    scenario.cluster.getRequests().exportTable(LEDGER).size());
+        }
+    }
 
-@ParameterizedTest(name = "eventCount={0}")
-@ValueSource(ints = {1, 4})
-void sellsEventsOfOneShardToOneFan(int eventCount) {
-  try (TicketingScenario scenario = startScenario(SHARD_COUNT)) {
-    long[] eventIds = LongStream.generate(() -> scenario.createEvent(0)).limit(eventCount).toArray();
-    long fanId = scenario.createWallets(1, 1)[0];
-    List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
+    @ParameterizedTest(name = "eventCount={0}")
+    @ValueSource(ints = {1, 4})
+    void sellsEventsOfOneShardToOneFan(int eventCount) {
+        try (TicketingScenario scenario = startScenario(SHARD_COUNT)) {
+            long[] eventIds = LongStream.generate(() -> scenario.createEvent(0))
+                    .limit(eventCount)
+                    .toArray();
+            long fanId = scenario.createWallets(1, 1)[0];
+            List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
 
-    scenario.runOpenLoop(DURATION_MS, _ -> {
-      for (int count = 0; count < 16; count++) { purchases.add(purchaseSeat(scenario, chooseId(eventIds), fanId)); }
-    });
+            scenario.runOpenLoop(DURATION_MS, _ -> {
+                for (int count = 0; count < 16; count++) {
+                    purchases.add(purchaseSeat(scenario, chooseId(eventIds), fanId));
+                }
+            });
 
-    assertP99(MAX_UNCONTENDED_P99_MS, purchases, "purchases");
-    assertEquals(purchases.size(), scenario.cluster.getRequests().exportTable(Tables.FAN_ORDERS).size());
-  }
-}
+            assertP99(MAX_UNCONTENDED_P99_MS, purchases, "purchases");
+            assertEquals(
+                    purchases.size(),
+                    scenario.cluster
+                            .getRequests()
+                            .exportTable(Tables.FAN_ORDERS)
+                            .size());
+        }
+    }
 
-@Test
-void lendsOneWalletToTwelveShards() {
+    @Test
+    void lendsOneWalletToTwelveShards() {
         int shardCount = 12;
         try (TicketingScenario scenario = startScenario(shardCount)) {
             long[] eventIds = createEvents(scenario, shardCount);

@@ -95,7 +95,7 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
         long nextId = allocateHomeId();
         CounterId existing = scenario.getCounterId(OWNER, nextId + 1000);
         sendIncrement(OWNER, existing);
-        network.holdFrames(frame -> frame.senderShardId() == HOME && frame.hasMessage(Return.class));
+        holdReturns(HOME);
         sendInsert().awaitResult();
 
         assertEquals(2, sendIncrement(THIRD, existing).awaitCount());
@@ -136,7 +136,7 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
 
     @Test
     void excludesLentKeys() {
-        HeldFrames returns = holdReturnsOfThirdShard();
+        HeldFrames returns = holdReturns(THIRD);
         sendIncrement(THIRD, listNextKeys()).awaitResult();
 
         DirectCall insert = sendInsert();
@@ -151,8 +151,7 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
         List<CounterId> counterIds = new ArrayList<>(List.of(listNextKeys()));
         counterIds.add(scenario.getCounterId(THIRD, 0));
         HeldFrames grants = holdLinkFrames(THIRD, OWNER);
-        HeldFrames returns =
-                network.holdFrames(frame -> frame.senderShardId() == HOME && frame.hasMessage(Return.class));
+        HeldFrames returns = holdReturns(HOME);
         DirectCall increment = scenario.sendPaddedCall(INCREMENT, OWNER, counterIds, 0);
         grants.waitForFrames(1);
 
@@ -168,8 +167,7 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
     @Test
     void lendsNoOverlappingInterval() {
         long thirdId = scenario.sendCall(INCREMENT_AT_ID, THIRD).awaitCount();
-        HeldFrames returns =
-                network.holdFrames(frame -> frame.senderShardId() == HOME && frame.hasMessage(Return.class));
+        HeldFrames returns = holdReturns(HOME);
         long key = sendInsert().awaitCount();
 
         DirectCall increment = scenario.sendPaddedCall(
@@ -178,6 +176,34 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
 
         increment.awaitResult();
         checkTotalCount(KEY_COUNT + 1);
+    }
+
+    /** Otherwise two tables could take turns being lent, each while the owner's call waits for the other. */
+    @Test
+    void lendsNoIntervalAgainWhileOwnersCallWaitsForAnotherRow() {
+        long offset = allocateHomeId()
+                + 1000
+                - scenario.sendCall(INCREMENT_AT_ID, OWNER).awaitCount();
+        long otherPartitionId = Scenario.getNeighborId(counter.partitionId(), 1);
+        HeldFrames firstReturns = holdReturns(HOME);
+        long firstKey = sendInsert().awaitCount();
+        DirectCall ownersCall = scenario.sendCall(
+                INCREMENT_AT_ID, OWNER, scenario.getCounterId(OWNER, offset), new CounterId(otherPartitionId, offset));
+        HeldFrames secondReturns = holdReturns(THIRD);
+        long thirdId = scenario.sendCall(INCREMENT_AT_ID, THIRD).awaitCount();
+        scenario.sendCall(INCREMENT_AT_ID, THIRD, new CounterId(otherPartitionId, firstKey - thirdId))
+                .awaitResult();
+        firstReturns.releaseFrames();
+        scenario.runForRoundTrip();
+
+        DirectCall youngerInsert = sendInsert();
+        scenario.runForRoundTrip();
+
+        assertFalse(ownersCall.isAnswered() || youngerInsert.isAnswered());
+        secondReturns.releaseFrames();
+        ownersCall.awaitResult();
+        youngerInsert.awaitResult();
+        checkTotalCount(5);
     }
 
     @Test
@@ -251,7 +277,7 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
         openEpoch(HOME, OWNER);
         CounterId[] counterIds = listNextKeys();
         sendIncrement(OWNER, counterIds);
-        HeldFrames returns = holdReturnsOfThirdShard();
+        HeldFrames returns = holdReturns(THIRD);
         scenario.sendCall(DELETE, THIRD, counterIds).awaitResult();
         scenario.runForRoundTrip();
 
@@ -332,8 +358,8 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
         return scenario.getCounterIds(OWNER, allocateHomeId(), KEY_COUNT).toArray(CounterId[]::new);
     }
 
-    private HeldFrames holdReturnsOfThirdShard() {
-        return network.holdFrames(frame -> frame.senderShardId() == THIRD && frame.hasMessage(Return.class));
+    private HeldFrames holdReturns(int shardId) {
+        return network.holdFrames(frame -> frame.senderShardId() == shardId && frame.hasMessage(Return.class));
     }
 
     private void releaseLater(HeldFrames frames) {

@@ -33,6 +33,8 @@ final class LedgerWorkload implements Workload {
         TIME_AND_ID,
         COARSE_TIME,
         NEGATED_TIME,
+        COUNTER_AND_SHOP,
+        /** Most of its keys have rows, which another shop has inserted. */
         SHOP_COUNTER
     }
 
@@ -61,7 +63,7 @@ final class LedgerWorkload implements Workload {
     private static final Table<Shop> SHOPS = Table.define(1, "shops", PARTITION, Shop.class);
     private static final Table<Entry> ENTRIES = Table.defineLendable(2, "entries", PARTITION, Entry.class);
 
-    private static final TransactionFunction<Order, Empty> ADD_UNITS = TransactionFunction.define(
+    static final TransactionFunction<Order, Empty> ADD_UNITS = TransactionFunction.define(
                     "addUnits", Order.class, Empty.class)
             .homeIn(PARTITION, Order::shopId)
             .writes(LedgerWorkload::executeOrder);
@@ -148,6 +150,10 @@ final class LedgerWorkload implements Workload {
                     .getValue();
             assertEquals(acknowledgedUnitCounts[ledgerId], total.unitCount(), "unitCount of ledgerId=" + ledgerId);
         }
+        checkIdOrder(requests);
+    }
+
+    static void checkIdOrder(Requests requests) {
         for (Shop shop : requests.exportTable(SHOPS)) {
             assertEquals(0, shop.inversionCount(), "commits out of ID order in shopId=" + shop.shopId());
         }
@@ -199,12 +205,14 @@ final class LedgerWorkload implements Workload {
                     switch (order.layout()) {
                         case SHOP_AND_ID -> new EntryKey(ledgerId, order.shopId(), transactionId);
                         case ID_AND_SHOP -> new EntryKey(ledgerId, transactionId, order.shopId());
-                        case SCALED_ID -> new EntryKey(ledgerId, 4 * transactionId - lineNumber, 0);
-                        case NEGATED_ID -> new EntryKey(ledgerId, -transactionId, lineNumber);
+                        case SCALED_ID ->
+                            new EntryKey(ledgerId, 1024 * transactionId + 8 * order.shopId() - lineNumber, 0);
+                        case NEGATED_ID -> new EntryKey(ledgerId, -transactionId, 8 * order.shopId() + lineNumber);
                         case TIME_AND_ID -> new EntryKey(ledgerId, context.getTimeMs(), transactionId);
                         case COARSE_TIME -> new EntryKey(ledgerId, context.getTimeMs() / 4, 0);
                         case NEGATED_TIME ->
                             new EntryKey(ledgerId, Long.MAX_VALUE - context.getTimeMs(), shop.unitCount());
+                        case COUNTER_AND_SHOP -> new EntryKey(ledgerId, shop.unitCount() + lineNumber, order.shopId());
                         case SHOP_COUNTER -> new EntryKey(ledgerId, shop.unitCount() + lineNumber, 0);
                     });
         }

@@ -35,16 +35,22 @@ public class KeyInterval extends KeyView {
                 && other.getMinSecondKey() <= getMaxSecondKey();
     }
 
-    /** Grows this interval until it contains other, which must be in the same table. */
+    /** Grows this interval until it contains other, which must be in the same table. A descending span stays so. */
     public final void includeInterval(KeyInterval other) {
         long minFirstKey = Math.min(getMinFirstKey(), other.getMinFirstKey());
+        long maxFirstKey = Math.max(getMaxFirstKey(), other.getMaxFirstKey());
         long minSecondKey = Math.min(getMinSecondKey(), other.getMinSecondKey());
-        long firstWidth = Math.max(getMaxFirstKey(), other.getMaxFirstKey()) - minFirstKey;
-        long secondWidth = Math.max(getMaxSecondKey(), other.getMaxSecondKey()) - minSecondKey;
-        firstKey = minFirstKey;
-        secondKey = minSecondKey;
-        spans = KeySpans.packSpans(
-                Long.SIZE - Long.numberOfLeadingZeros(firstWidth), Long.SIZE - Long.numberOfLeadingZeros(secondWidth));
+        long maxSecondKey = Math.max(getMaxSecondKey(), other.getMaxSecondKey());
+        int firstSpan = resizeSpan(KeySpans.getFirstSpan(spans), maxFirstKey - minFirstKey);
+        int secondSpan = resizeSpan(KeySpans.getSecondSpan(spans), maxSecondKey - minSecondKey);
+        firstKey = firstSpan < 0 ? maxFirstKey : minFirstKey;
+        secondKey = secondSpan < 0 ? maxSecondKey : minSecondKey;
+        spans = KeySpans.packSpans(firstSpan, secondSpan);
+    }
+
+    private static int resizeSpan(int span, long unsignedWidth) {
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(unsignedWidth);
+        return span < 0 && bitCount != KeySpans.UNBOUNDED ? -bitCount : bitCount;
     }
 
     public final RowKey getMinKey() {

@@ -32,6 +32,10 @@ public class KeyView {
         return partitionHash == other.partitionHash && tableId == other.tableId;
     }
 
+    public final boolean isTableStart() {
+        return firstKey == Long.MIN_VALUE && secondKey == Long.MIN_VALUE;
+    }
+
     public final int hashKey() {
         return RowKey.hashKey(partitionHash, tableId, firstKey, secondKey);
     }

@@ -12,9 +12,6 @@ final class IntervalPlanner {
     /** An interval has room for 2^10 times the last change of its key. */
     private static final int STEP_COUNT_BITS = 10;
 
-    private static final int NARROWING_BITS = 4;
-    private static final int MAX_NARROWING_STEP_COUNT = 3;
-
     private final Borrower borrower;
     private final LongPredicate isOwned;
     private final KeyInterval scratchKey = new KeyInterval();
@@ -44,25 +41,6 @@ final class IntervalPlanner {
                 keys.setSpans(index, computeSpans(previous, key));
             }
         }
-    }
-
-    /**
-     * An owner scans an interval from its lowest key, and so can stop before the start of a descending one. Such an interval
-     * becomes narrower each time that it has excluded the call's key.
-     */
-    static void narrowDescendingSpans(RowKeys keys, int excludedKeyCount) {
-        for (int index = 0; index < keys.getKeyCount(); index++) {
-            int spans = keys.getSpans(index);
-            keys.setSpans(
-                    index,
-                    KeySpans.packSpans(
-                            narrowSpan(KeySpans.getFirstSpan(spans), excludedKeyCount),
-                            narrowSpan(KeySpans.getSecondSpan(spans), excludedKeyCount)));
-        }
-    }
-
-    private static int narrowSpan(int span, int stepCount) {
-        return span >= 0 ? span : Math.min(span + Math.min(stepCount, MAX_NARROWING_STEP_COUNT) * NARROWING_BITS, -1);
     }
 
     private static int computeSpans(KeyInterval previous, KeyInterval key) {

@@ -393,7 +393,7 @@ final class Lender {
     }
 
     void handleReleasedClaim(OwnedRow row) {
-        if (row.firstKey == Long.MIN_VALUE && row.secondKey == Long.MIN_VALUE) {
+        if (row.isTableStart()) {
             ownedRows.listRowsOfTable(row).forEach(this::serveWaiters);
         } else {
             serveWaiters(row);

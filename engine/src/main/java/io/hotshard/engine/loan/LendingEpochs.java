@@ -127,11 +127,11 @@ final class LendingEpochs {
     }
 
     /** The tables of one partition get adjacent buckets, which share a cache line. */
-private static int hashTable(KeyView key) {
- return RowKey.hashKey(key.partitionHash, -1, 0, 0) + key.tableId;
-}
+    private static int hashTable(KeyView key) {
+        return RowKey.hashKey(key.partitionHash, -1, 0, 0) + key.tableId;
+    }
 
-private static boolean isZeroKey(KeyView key) {
+    private static boolean isZeroKey(KeyView key) {
         return (key.firstKey | key.secondKey) == 0;
     }
 

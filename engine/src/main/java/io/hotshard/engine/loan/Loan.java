@@ -52,8 +52,11 @@ final class Loan {
     long findRowsOfTable(KeyView key) {
         long tableRowMask = 0;
         for (int index = Long.SIZE - 1 - Long.numberOfLeadingZeros(rowMask); index >= 0; index--) {
- if (keys.isInTableAt(index, key)) { tableRowMask |= 1L << index; } }
-return tableRowMask & rowMask;
+            if (keys.isInTableAt(index, key)) {
+                tableRowMask |= 1L << index;
+            }
+        }
+        return tableRowMask & rowMask;
     }
 
     byte @Nullable [] getExcludedKeys(int rowIndex) {

@@ -216,9 +216,7 @@ public final class Loans {
     /** Starts a wait for accessedKeys and a closed gate. Without a gate, a key must be missing. They replace the earlier keys. */
     public void requestRows(RowWaiter call, RowKeys accessedKeys, @Nullable CallGate gate) {
         borrower.claimGroupRows(call);
-        if (call.excludedKeyCount > 0) {
-            IntervalPlanner.narrowDescendingSpans(accessedKeys, call.excludedKeyCount);
-        }
+
         RowKeys keys = intervalPlanner.mergeIntervals(accessedKeys);
         if (!call.isParked()) {
             call.timestamp = timestamps.issueTimestamp(nowNs);

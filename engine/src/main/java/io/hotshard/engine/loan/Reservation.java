@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The claims of one parked call on the lendable rows that it needs. */
@@ -214,11 +215,20 @@ final class Reservation {
         return rows;
     }
 
-    /** An interval among keys replaces the present ones. */
+    /**
+     * An interval among keys replaces the present ones. The start of an owned table stays claimed while the call needs a key
+     * there, or two tables could take turns being lent.
+     */
     void releaseClaimsExcept(RowKeys keys) {
         if (firstClaim != null) {
-            releaseClaims(row -> !providesAnyKey(row, keys, true));
+            releaseClaims(row -> !providesAnyKey(row, keys, true) && !isStartOfNeededTable(row, keys));
         }
+    }
+
+    private static boolean isStartOfNeededTable(TrackedRow row, RowKeys keys) {
+        return row instanceof OwnedRow
+                && row.isTableStart()
+                && IntStream.range(0, keys.getKeyCount()).anyMatch(index -> keys.isInTableAt(index, row));
     }
 
     private static boolean providesAnyKey(TrackedRow row, RowKeys keys, boolean ignoresIntervals) {
