@@ -45,7 +45,7 @@ final class Scenario implements AutoCloseable {
         this(createShardOptions(resultRetentionMs, maxRowMemoryBytes, minCheckpointIntervalBytes));
     }
 
-    private static ShardOptions createShardOptions(
+    static ShardOptions createShardOptions(
             long resultRetentionMs, long maxRowMemoryBytes, long minCheckpointIntervalBytes) {
         return new ShardOptions(
                 EventQueue.START_WALL_TIME_MS,

@@ -203,6 +203,11 @@ public final class ShardMetadata {
         }
     }
 
+    /** See {@link RequestExpiry#mayBeExpiredOnAnyShard}. */
+    public boolean mayBeExpiredOnAnyShard(long timestampMs) {
+        return expiry.mayBeExpiredOnAnyShard(timestampMs);
+    }
+
     /** Returns whether a request ID with timestampMs is too far ahead to execute in the partition. */
     public boolean isInFuture(long partitionHash, long timestampMs) {
         return timestampMs > inheritedBounds.getTimeMs(partitionHash) + MAX_ID_LEAD_MS;

@@ -21,6 +21,7 @@ import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
+import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
@@ -100,6 +101,21 @@ public final class Requests {
     /** Returns whether the request may execute now, and otherwise answers it. The floor advances while calls wait. */
     public boolean checkTimestamp(ClientCall call) {
         return checkExpiry(call) && checkLead(call);
+    }
+
+    /**
+     * Returns whether call, which follows a home record, may execute, and otherwise redirects it to that record. The record's
+     * shard may have answered REQUEST_EXPIRED while this shard's floor lags.
+     */
+    public boolean checkHomeRecordExpiry(ClientCall call) {
+        if (!metadata.mayBeExpiredOnAnyShard(RequestId.getTimestampMs(call.requestIdHigh))) {
+            return true;
+        }
+        long recordPartitionHash =
+                HomeRedirect.hashRecordPartition(call.getFunctionId(), call.requestIdHigh, call.requestIdLow);
+        byte[] reply = new HomeRedirect(HomeRedirect.Target.RECORD_PARTITION, recordPartitionHash).encodeReply();
+        sendReply(call, reply, 0, reply.length);
+        return false;
     }
 
     /** Returns what the shard has admitted so far, if it now runs catalogVersion. */
