@@ -100,8 +100,11 @@ public final class HomeInference {
             if (isUnboxing(receiver.type(), invocation.name())) {
                 return stack.add(receiver);
             }
+            // A record is final, so its own method is the one that runs. An enum constant can override a method.
+            if (!receiver.type().isRecord()) {
+                return false;
+            }
             valuesBySlot.put(0L, receiver);
-            // A record is final, so its own method is the one that runs.
             owner = Type.getInternalName(receiver.type());
         }
         if (Type.getReturnType(invocation.descriptor()).equals(Type.VOID_TYPE)) {

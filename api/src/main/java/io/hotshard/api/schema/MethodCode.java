@@ -60,6 +60,12 @@ final class MethodCode extends MethodVisitor {
         addInstruction(BRANCH_TARGET, 0);
     }
 
+    /** Precedes all instructions, so no part of a method with an exception handler counts as straight-line code. */
+    @Override
+    public void visitTryCatchBlock(Label start, Label end, Label handler, String type) {
+        addInstruction(BRANCH_TARGET, 0);
+    }
+
     @Override
     public void visitInsn(int opcode) {
         if (opcode >= Opcodes.ICONST_M1 && opcode <= Opcodes.LCONST_1) {

@@ -110,6 +110,44 @@ final class HomeInferenceTest {
     }
 
     @Test
+    void treatsMethodThatAnEnumConstantOverridesAsComputed() {
+        enum Region {
+            EAST,
+            WEST {
+                @Override
+                long getPartitionId() {
+                    return 2;
+                }
+            };
+
+            long getPartitionId() {
+                return 1;
+            }
+        }
+        record Shipment(Region region) {}
+
+        assertComputed(Shipment.class, shipment -> shipment.region().getPartitionId());
+    }
+
+    @Test
+    void treatsExceptionHandlerAsComputed() {
+        assertComputed(Order.class, order -> {
+            try {
+                requirePositive(order.ownerId());
+                return order.ownerId();
+            } catch (IllegalArgumentException e) {
+                return order.boxedId();
+            }
+        });
+    }
+
+    private static void requirePositive(long id) {
+        if (id <= 0) {
+            throw new IllegalArgumentException("id=" + id + " is not positive");
+        }
+    }
+
+    @Test
     void treatsComponentThatTheRecordChangesAsComputed() {
         assertComputed(Normalized.class, Normalized::id);
         assertComputed(Normalized.class, Normalized::count);
