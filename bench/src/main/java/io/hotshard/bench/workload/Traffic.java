@@ -2,6 +2,7 @@ package io.hotshard.bench.workload;
 
 import static io.hotshard.bench.workload.Ranges.requireRange;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.hotshard.ticketing.TicketingLimits;
 import java.util.List;
 
@@ -66,6 +67,7 @@ public record Traffic(double rate, int connections, int maxRequestIdAgeMs, Event
     }
 
     /** One component of the mix. A fanCount or recipientCount of 0 stands for all fans. */
+    @JsonIgnoreProperties("homeAtRecipient") // Every plan.json of a release up to b781a51f has it.
     public record CallType(
             Operation function,
             double weight,
