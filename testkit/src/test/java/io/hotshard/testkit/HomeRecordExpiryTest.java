@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.RequestId;
-import io.hotshard.cluster.ShardOptions;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
@@ -61,7 +60,8 @@ final class HomeRecordExpiryTest {
         restartHomeAfterOutage();
         RequestId requestId = createRequestId(REMAINING_RETENTION_MS - RETENTION_MS);
 
-        CallOutcome<Tally> outcome = requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get();
+        CallOutcome<Tally> outcome =
+                requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get();
 
         assertEquals(2, outcome.requireResult().getValue().executionCount());
     }
@@ -82,13 +82,16 @@ final class HomeRecordExpiryTest {
         Supplier<CallOutcome<Tally>> call = requests.submitCall(ADD_RAW_ENTRY, entry, requestId);
         cluster.runFor(REMAINING_RETENTION_MS + 200);
         assertEquals(1, getHost(HOME).findStatus().engine().parkedCallCount());
-        assertError(ErrorCode.REQUEST_EXPIRED, requests.submitCancellation(ADD_RAW_ENTRY, entry, requestId).get());
+        assertError(
+                ErrorCode.REQUEST_EXPIRED,
+                requests.submitCancellation(ADD_RAW_ENTRY, entry, requestId).get());
 
         acquires.dropFrames();
 
         assertError(ErrorCode.REQUEST_EXPIRED, call.get());
         cluster.waitUntilIdle(Scenario.TIMEOUT_MS);
-        assertEquals(1, requests.exportTable(TallyApplication.TALLIES).getFirst().executionCount());
+        assertEquals(
+                1, requests.exportTable(TallyApplication.TALLIES).getFirst().executionCount());
     }
 
     private void restartHomeAfterOutage() {
@@ -112,8 +115,10 @@ final class HomeRecordExpiryTest {
     private RequestId createRequestId(long offsetMs) {
         return LongStream.iterate(0, key -> key + 1)
                 .mapToObj(key -> RequestId.derive(cluster.getEvents().getWallTimeMs() + offsetMs, "key" + key))
-                .filter(id -> cluster.getDirectory().findShardId(
-                        HomeRedirect.hashRecordPartition(ADD_RAW_ENTRY.getId(), id.highBits(), id.lowBits())) == THIRD)
+                .filter(id -> cluster.getDirectory()
+                                .findShardId(HomeRedirect.hashRecordPartition(
+                                        ADD_RAW_ENTRY.getId(), id.highBits(), id.lowBits()))
+                        == THIRD)
                 .findFirst()
                 .orElseThrow();
     }

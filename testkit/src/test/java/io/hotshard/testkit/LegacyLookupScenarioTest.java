@@ -42,10 +42,11 @@ final class LegacyLookupScenarioTest implements LegacyResults {
 
     private final RequestId requestId = cluster.createRequestId();
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();
+    private long lastIdMs = requestId.getTimestampMs();
 
     @Override
     public long getLastIdMs() {
-        return requestId.getTimestampMs();
+        return lastIdMs;
     }
 
     @Override
@@ -108,6 +109,32 @@ final class LegacyLookupScenarioTest implements LegacyResults {
         assertError(ErrorCode.REQUEST_CANCELLED, finishLookup(cluster.submitEntry(7, requestId), new byte[0]));
     }
 
+    /** A legacy version has scoped the ID to its own home, so a call with other arguments was another request. */
+    @Test
+    void hidesNoLegacyResultBehindHomeRecordOfOtherArguments() {
+        upgradeTo(TallyApplication.createCatalog(1));
+        finishLookup(cluster.submitEntry(6, requestId), new byte[0]).requireResult();
+
+        assertEquals(
+                LEGACY_RESULT,
+                finishLookup(cluster.submitEntry(5, requestId), encodeLegacyReply())
+                        .requireResult());
+        assertError(ErrorCode.REQUEST_ID_CONFLICT, finishLookup(cluster.submitEntry(7, requestId), new byte[0]));
+    }
+
+    @Test
+    void looksUpIdInTheFutureBeforeItRefusesIt() {
+        lastIdMs += Scenario.HOUR_MS;
+        RequestId futureId = RequestId.derive(lastIdMs, "future");
+        upgradeTo(DECLARED);
+
+        assertEquals(
+                LEGACY_RESULT,
+                finishLookup(cluster.submitEntry(5, futureId), encodeLegacyReply())
+                        .requireResult());
+        assertError(ErrorCode.INVALID_REQUEST_ID, finishLookup(cluster.submitEntry(6, futureId), new byte[0]));
+    }
+
     @Test
     void looksUpNoIdAboveTheBound() {
         upgradeTo(DECLARED);
@@ -137,7 +164,7 @@ final class LegacyLookupScenarioTest implements LegacyResults {
         upgradeTo(DECLARED);
         finishLookup(cluster.submitEntry(5, requestId), new byte[0]).requireResult();
 
-        assertError(ErrorCode.REQUEST_ID_CONFLICT, cluster.addEntry(6, requestId));
+        assertError(ErrorCode.REQUEST_ID_CONFLICT, finishLookup(cluster.submitEntry(6, requestId), new byte[0]));
         assertEquals(ErrorCode.UNKNOWN_FUNCTION, fetchLegacyResult(5));
     }
 

@@ -20,8 +20,8 @@ import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
@@ -90,7 +90,7 @@ public final class Requests {
                 call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
                 // An ID that executed before the time was corrected is in the future, and still has its result.
-                return (checkLead(call)) && checkLegacyHomes(call);
+                return checkLegacyHomes(call) && checkLead(call);
             }
             case FOUND -> replyWithStored(call, storedResult.getArray(), storedResult.getLength());
             case MAYBE_ON_DISK -> startDiskLookup(call);
@@ -336,7 +336,9 @@ public final class Requests {
         } else {
             String message = "the request ID was used with another function or other arguments";
             CallError conflict = new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message);
-            if (call.signature != null && storedHeader.mayBeLegacy() && LegacyLookups.hasLegacyId(call)) {
+            boolean mayMatchLegacyFingerprint =
+                    call.signature != null && storedHeader.mayBeLegacy() && LegacyLookups.hasLegacyId(call);
+            if (mayMatchLegacyFingerprint || LegacyLookups.mayHaveOtherHome(call)) {
                 startLegacyLookup(call, conflict.encodeReply());
             } else {
                 failCall(call, conflict);
