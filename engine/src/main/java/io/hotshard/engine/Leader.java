@@ -330,7 +330,7 @@ final class Leader {
         witnessCheck.sendDueReports(directory.get().getVersion(), nowNs);
         long deadlineNs = Math.min(links.flushLinks(canExecute && hasWork(nowNs), nowNs), nextTimerNs);
         if (canExecute) {
-            deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs(nowNs));
+            deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs());
         }
         deadlineNs = Math.min(deadlineNs, Math.max(nowNs, executor.getExportPollNs()));
         wasTransferring = replica.isTransferringLeadership();
@@ -354,7 +354,7 @@ final class Leader {
         return pipeline.isOpenBatchFull() || !metadata.canAllocateIds() ? Long.MAX_VALUE : moves.getNextStepNs();
     }
 
-    private long getNextPacedWorkNs(long nowNs) {
+    private long getNextPacedWorkNs() {
         if (!canStartCall()) {
             return getNextMoveStepNs();
         }

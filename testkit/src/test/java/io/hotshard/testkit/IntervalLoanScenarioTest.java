@@ -123,7 +123,7 @@ final class IntervalLoanScenarioTest extends EarlyGrantScenario {
             scenario.sendPaddedCall(
                             INCREMENT,
                             OWNER,
-                            scenario.getCounterIds(OWNER, lastId + 100 + index * KEY_COUNT, KEY_COUNT),
+                            scenario.getCounterIds(OWNER, lastId + 100 + (long) index * KEY_COUNT, KEY_COUNT),
                             0)
                     .awaitResult();
         }
