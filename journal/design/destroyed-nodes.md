@@ -101,6 +101,13 @@ node stops every shard that it witnesses until an operator acts: all shards in a
 In one run with seven real processes on three cores, all were killed and five started. The command that `status` printed took 1.7 s, JVM start included. It resumed
 the directory and six shards, and refused the seventh, which had two replicas on the missing nodes.
 
+## Evidence
+900 new seeds each of `list-append`, `list-append-control` and `list-append-errors` passed, and 3,000 of the new replication variant. The 11 new planted defects were detected.
+
+The independent script `known-1.2-second-history-overwritten` kills real nodes directly after a commit, and so sometimes within the 80 ms. It passed 9 of 10
+runs. It counts only an unhealthy shard as a report, and a kept suffix is a warning. In a copy that printed `status`, the one failing run of four
+showed that warning, with `abandoned-log-1-7-7`. An unhealthy shard would block rolling restarts after each harmless return of a declared node.
+
 ## Changed tests
 | Test | Change |
 |---|---|
@@ -108,4 +115,5 @@ the directory and six shards, and refused the seventh, which had two replicas on
 | `stopsServingWhenWitnessWithLostPositionReturns`, `stopsServingWhenWitnessReturnsAfterWritesAndFailover`, `waitsNoSecondTimeAfterFailover` | A declaration replaces the 30 s wait, and no check stays open after it |
 | `ReturningVotersScenarioTest.startSecondHistory` | The copies need a false declaration to serve |
 | `UndetectedLossTest.reportsReturningFollowerThatStoppedRightAfterLostCommit` | Expects the kept file in the replica's status, not a refusal of the other history |
+| The simulated operator | Declares lost disks once a second, where it forced replicas once. It still fails a seed whose majority never restarted. |
 | `RecoverCommandTest` | Its four cases moved to `RecoveryPlanTest` |
