@@ -73,6 +73,7 @@ the released fixtures showed that.
 | `FunctionRoutesTest`, `JsonCallTest` | Lost the cases in which the front end ran constructors or several lookups |
 | `RetryTest` | A stored error is marked in the reply, and no longer inferred from its code |
 | `WaitingArgumentsTest`, `AccessTest` | Same assertions. One selector no longer captures a value, and one raw frame has a flag. |
+| `OutdatedFrontEndTest` | Same assertions. Both jars now have a computed home, so that `deploy` accepts the change. |
 | `HomeComparisonTest` | Moved to `SchemaComparisonTest` and `HomeInferenceTest` |
 | `HomeChangeDuringDeployTest` | The rollback of a revised application moved to `RetryAcrossVersionsTest` |
 | `HomeComparisonTimeoutTest`, `LookupLimiterTest`, `VersionCacheTest`, `UpgradeReloadTest`, `VersionedCallTest`, `AttachedRetryVersionTest`, `TransferRetryTest`, one case of `LookaheadDecoderTest` | Deleted with the code that they tested |

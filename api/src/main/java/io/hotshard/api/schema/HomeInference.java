@@ -106,16 +106,23 @@ public final class HomeInference {
             }
             valuesBySlot.put(0L, receiver);
             owner = Type.getInternalName(receiver.type());
+            // An interface's method with a body can be private, and then runs in place of the record's.
+            if (!owner.equals(invocation.owner())
+                    && !readInstructions(invocation.owner(), invocation).isEmpty()) {
+                return false;
+            }
         }
         if (Type.getReturnType(invocation.descriptor()).equals(Type.VOID_TYPE)) {
             // A check can throw, but it cannot change a record or a number.
             return true;
         }
-        List<Instruction> code = depth < MAX_CALL_DEPTH
-                ? MethodCode.readInstructions(loader, owner, invocation.name(), invocation.descriptor())
-                : List.of();
+        List<Instruction> code = depth < MAX_CALL_DEPTH ? readInstructions(owner, invocation) : List.of();
         Value result = evaluateCode(code, valuesBySlot, depth + 1);
         return result != null && stack.add(result);
+    }
+
+    private List<Instruction> readInstructions(String owner, Instruction invocation) {
+        return MethodCode.readInstructions(loader, owner, invocation.name(), invocation.descriptor());
     }
 
     /** Returns null if the result is unknown. */

@@ -148,6 +148,18 @@ final class HomeInferenceTest {
     }
 
     @Test
+    void treatsPrivateInterfaceMethodWithTheNameOfAComponentAsComputed() {
+        interface Numbered {
+            private long number() {
+                return 1;
+            }
+        }
+        record Signup(long number) implements Numbered {}
+
+        assertComputed(Signup.class, signup -> ((Numbered) signup).number());
+    }
+
+    @Test
     void treatsComponentThatTheRecordChangesAsComputed() {
         assertComputed(Normalized.class, Normalized::id);
         assertComputed(Normalized.class, Normalized::count);

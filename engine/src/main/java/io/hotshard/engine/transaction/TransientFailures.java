@@ -27,7 +27,7 @@ public final class TransientFailures {
     }
 
     /** A constructor that is called by reflection has its Error wrapped twice. */
-    public static boolean hasCause(Throwable failure, Class<? extends Error> errorType) {
+    private static boolean hasCause(Throwable failure, Class<? extends Error> errorType) {
         try {
             return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                     .limit(3)

@@ -18,15 +18,15 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A node misses a deploy whose constructor no longer normalizes the home key, so it encodes a request differently. */
+/** A node misses a deploy whose constructor computes another home for one ID. */
 final class OutdatedFrontEndTest {
-    /** No sample of the deploy has this ID. */
+
     private static final long ALIAS_ID = 987_654_321;
 
     private static final String FIRST_RESULT = "{\"status\":\"OK\",\"count\":1}";
     private static final CounterJar PLAIN =
             CounterJar.BASE.replaceCode("public record Selection", """
-                    public record Payment(long senderId) { public Payment { /*check*/ } }
+                    public record Payment(long senderId) { public Payment { senderId = Math.abs(senderId); /*check*/ } }
                     public record Total(long count) {}
                     public record Selection""").insertCode("functions", """
                     , TransactionFunction.define("pay", Payment.class, Total.class)
