@@ -2,7 +2,6 @@ package io.hotshard.cli;
 
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
-import io.hotshard.server.admin.Health;
 import io.hotshard.server.admin.StatusReport;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -15,7 +14,7 @@ final class StatusCommand extends ClusterCommand {
 
     @Option(
             names = "--check",
-            description = "Exits with code 1 unless the verdict is HEALTHY and no node is warming up.")
+            description = "Exits with code 1 unless the verdict is HEALTHY and no node is warming up. Ignores a client's claim of a missing commit.")
     private boolean check;
 
     /** Without --check, a report of an unhealthy cluster is a success, unless no node contributed to it. */
@@ -27,7 +26,7 @@ final class StatusCommand extends ClusterCommand {
         } else {
             getOutput().println(StatusReport.formatStatus(status));
         }
-        boolean ready = status.verdict().health() == Health.HEALTHY && !status.hasWarmingNode();
+        boolean ready = !status.hasProblemBesidesClientClaims() && !status.hasWarmingNode();
         return status.shards().isEmpty() || (check && !ready) ? FAILURE : SUCCESS;
     }
 }

@@ -82,6 +82,7 @@ final class ClientPositionCommandTest {
             cluster.waitForStatus(status -> status.verdict().health() == Health.WARNING
                     && status.verdict().problems().getFirst().contains("recover --shard 0"));
 
+            assertTrue(runCommand("status", "--check").contains("a client claims"));
             runCommand("recover", "--shard", "0", "--accept-data-loss");
 
             assertEquals(

@@ -36,10 +36,14 @@ final class HistoryAssessment {
         ShardSummary summary = leader.history().lacksClientPosition()
                 ? shard.withProblem(
                         Health.WARNING,
-                        "missing a commit that a client claims to have seen, so that client's calls fail; restore later copies, or see 'hotshard recover --shard "
-                                + shard.shardId() + "'")
+describeClientClaim(shard.shardId()))
                 : shard;
         return addPeerProblem(addWitnessProblem(summary, leader.history().witnesses()), leader);
+    }
+
+    static String describeClientClaim(int shardId) {
+        return "missing a commit that a client claims to have seen, so that client's calls fail; if disks were lost or restored, restore later copies, or see 'hotshard recover --shard "
+                + shardId + "'";
     }
 
     private static ShardSummary addWitnessProblem(ShardSummary shard, WitnessStatus witnesses) {
