@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.cluster.recovery.RecoveryStep;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Frames;
@@ -42,6 +41,8 @@ final class RecoverCommand extends ClusterCommand {
     private static final String INCOMPLETE_REPORT_NOTICE =
             "  THIS LIST IS INCOMPLETE: not every shard has answered, so further lost transactions can be applied on one"
                     + " shard only. Once all have leaders, search the nodes' logs for \"was recovered without transactions\".";
+
+    private record WitnessWaiver(int shardId, List<Integer> nodeIds) {}
 
     @Option(
             names = "--shard",
@@ -86,7 +87,7 @@ final class RecoverCommand extends ClusterCommand {
         }
         RecoveryAdvice.describeCommand(survey.status().listAllShards(), survey.reportsByNodeId())
                 .ifPresent(advice -> getErrorOutput().println("Some " + advice + ", which accepts no data loss."));
-        List<RecoveryStep> witnessWaivers = listWitnessWaivers(survey);
+        List<WitnessWaiver> witnessWaivers = listWitnessWaivers(survey);
         List<ShardSummary> shards = shardId == null
                 ? listShardsInNeed(survey)
                 : witnessWaivers.isEmpty() ? List.of(getRecoverableShard(survey, shardId)) : List.of();
@@ -121,11 +122,11 @@ final class RecoverCommand extends ClusterCommand {
         return haveWaitingShardsResumed ? SUCCESS : FAILURE;
     }
 
-    private boolean waiveWitnesses(AdminClient admin, List<RecoveryStep> waivers)
+    private boolean waiveWitnesses(AdminClient admin, List<WitnessWaiver> waivers)
             throws IOException, InterruptedException {
         List<Integer> nodeIds =
-                waivers.stream().flatMap(step -> step.waivedNodeIds().stream()).toList();
-        List<Integer> shardIds = waivers.stream().map(RecoveryStep::shardId).toList();
+                waivers.stream().flatMap(waiver -> waiver.nodeIds().stream()).toList();
+        List<Integer> shardIds = waivers.stream().map(WitnessWaiver::shardId).toList();
         return new DestroyedNodesRecovery(admin, nodeIds, shardIds::contains)
                 .resumeShards(admin.surveyCluster(), getOutput());
     }
@@ -209,7 +210,7 @@ final class RecoverCommand extends ClusterCommand {
             AdminClient admin,
             ClusterSurvey survey,
             List<ShardSummary> selectedShards,
-            List<RecoveryStep> witnessWaivers)
+            List<WitnessWaiver> witnessWaivers)
             throws IOException {
         List<ShardSummary> shards = Stream.concat(
                         Stream.ofNullable(survey.status().directory()).filter(RecoverCommand::needsAndAllowsRecovery),
@@ -221,9 +222,9 @@ final class RecoverCommand extends ClusterCommand {
                 .forEach(shard -> new ForcedElection(shard, survey).checkObstacles());
         shards.forEach(shard -> requireUnusedIdEpoch(survey, shard.shardId()));
         shards.forEach(shard -> getErrorOutput().print(describeRisk(shard, survey)));
-        witnessWaivers.forEach(step -> getErrorOutput()
-                .println("Shard " + step.shardId() + " waits for the unreachable nodes "
-                        + step.waivedNodeIds()
+        witnessWaivers.forEach(waiver -> getErrorOutput()
+                .println("Shard " + waiver.shardId() + " waits for the unreachable nodes "
+                        + waiver.nodeIds()
                         + ". Recovery resumes it without them. If its replicas were restored from copies,"
                         + " it then SERVES THEIR OLD STATE."));
         if (!dataLossAccepted) {
@@ -241,12 +242,14 @@ final class RecoverCommand extends ClusterCommand {
         return true;
     }
 
-    /** Returns a step for each selected shard that has a leader, and waits for stopped witnesses. */
-    private List<RecoveryStep> listWitnessWaivers(ClusterSurvey survey) {
+    /** Includes a shard that is electing a leader by itself, since that leader can have to wait for the stopped witnesses. */
+    private List<WitnessWaiver> listWitnessWaivers(ClusterSurvey survey) {
         return survey.status().shards().stream()
-                .filter(shard -> shard.leaderNodeId() != null && (shardId == null || shardId == shard.shardId()))
-                .map(shard -> DestroyedNodesRecovery.createPlan(shard, survey))
-                .flatMap(plan -> plan.listSteps(plan.getMissingNodeIds()).stream())
+                .filter(shard -> shardId == null ? !lacksQuorum(shard, survey) : shardId == shard.shardId() && shard.leaderNodeId() != null)
+                .map(shard -> new WitnessWaiver(shard.shardId(), shard.leaderNodeId() == null
+                        ? RecoveryAdvice.listStoppedWitnessNodeIds(shard, survey.reportsByNodeId())
+                        : DestroyedNodesRecovery.createPlan(shard, survey).getMissingNodeIds()))
+                .filter(waiver -> !waiver.nodeIds().isEmpty())
                 .toList();
     }
 

@@ -39,13 +39,13 @@ public final class RecoveryAdvice {
                         + nodeIds.stream().map(String::valueOf).collect(Collectors.joining(",")) + "'");
     }
 
-    private static List<Integer> listStoppedWitnessNodeIds(
+    public static List<Integer> listStoppedWitnessNodeIds(
             ShardSummary shard, Map<Integer, NodeStatus> reportsByNodeId) {
         return shard.replicas().stream()
                 .flatMap(replica -> Stream.ofNullable(reportsByNodeId.get(replica.nodeId())))
                 .flatMap(report -> report.findShard(shard.shardId()).stream())
                 .flatMap(status -> status.witnessNodeIds().stream())
-                .filter(nodeId -> !reportsByNodeId.containsKey(nodeId))
+                .filter(nodeId -> !reportsByNodeId.containsKey(nodeId)).distinct().sorted()
                 .toList();
     }
 }

@@ -58,7 +58,11 @@ final class MockCluster implements AutoCloseable {
     /** The term of each node's copy of shard 0's hot partitions. The leaders' term is 1. */
     final Map<Integer, Integer> hotCopyTermsByNodeId = new ConcurrentHashMap<>();
 
+    final Set<Integer> electingShardIds = ConcurrentHashMap.newKeySet();
+    final Set<Integer> witnessNodeIds = ConcurrentHashMap.newKeySet();
+
     volatile boolean hasMeasuredHotPartitions = true;
+    volatile int idEpoch;
     volatile long shardRefusalsPerSecond;
     volatile boolean hasDirectoryLeader = true;
     volatile boolean isDirectoryVerified = true;
@@ -146,6 +150,7 @@ final class MockCluster implements AutoCloseable {
                 .toList();
         boolean leading = reachableNodeIds.size() >= 2
                 && reachableNodeIds.getFirst() == nodeId
+                && !electingShardIds.contains(shardId)
                 && (hasDirectoryLeader || shardId != DirectoryShard.SHARD_ID);
         String followers = reachableNodeIds.stream()
                 .filter(followerNodeId -> leading && followerNodeId != nodeId)
@@ -159,7 +164,7 @@ final class MockCluster implements AutoCloseable {
                 {"shardId": %d, "nodeId": %d, "serving": %b, "writeRefusal": %s, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": [],
                   "witnesses": {"state": "CHECKED", "awaitedNodeIds": [], "awaitedShardIds": [], "conflictingNodeIds": []}},
-                 "witnessNodeIds": [], "abandonedLogFiles": [],
+                 "witnessNodeIds": %s, "abandonedLogFiles": [],
                  "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
                  "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": %b, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
@@ -169,7 +174,7 @@ final class MockCluster implements AutoCloseable {
                         leading,
                         nodeIdsWithWriteRefusal.contains(nodeId) ? "\"out of disk space\"" : "null",
                         formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
-                        System.currentTimeMillis() - (nodeIdsWithLateClock.contains(nodeId) ? 120_000 : 0),
+                        witnessNodeIds, System.currentTimeMillis() - (nodeIdsWithLateClock.contains(nodeId) ? 120_000 : 0),
                         nodeIdsWithFullDisk.contains(nodeId),
                         leading ? "LEADER" : "FOLLOWER",
                         reportedLeaderNodeId,
@@ -188,13 +193,13 @@ final class MockCluster implements AutoCloseable {
                  {"okPerSecond": %d, "rejectionsPerSecond": %d, "p50Ms": 1.5, "p99Ms": 2}}""".formatted(
                 shardId, getOkRate(shardId) + rejectionRate, shardRefusalsPerSecond, getOkRate(shardId), rejectionRate);
         return """
-                {"failingScheduledCalls": {"callCount": %d, "lastError": "expireHold threw"},
+                {"idEpoch": %d, "failingScheduledCalls": {"callCount": %d, "lastError": "expireHold threw"},
                  "earlyGrants": {"awaitedShardIds": []},
                  "batchCount": %d, "latencies": {"purchaseSeats":
                   {"bucketCounts": [0, 0, 0, 0, %d, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]}},
                  "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d}}, "refusedCallCount": %d,
                  "hotPartitions": [%s]}""".formatted(
-                        failingScheduledCallCount.get(),
+                        idEpoch, failingScheduledCallCount.get(),
                         seconds,
                         okCount,
                         okCount,

@@ -1,5 +1,7 @@
 package io.hotshard.server.console;
 
+import io.hotshard.engine.batch.IdEpochs;
+import org.junit.jupiter.api.Test;
 import static io.hotshard.cli.CommandRunner.runCommand;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +13,37 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shard has no leader, although all its replicas are open. */
 final class RecoverSelectionTest {
+    @Test
+    void selectsElectingShardWhoseWitnessIsStopped(@TempDir Path directory) throws IOException {
+        try (MockCluster cluster = new MockCluster(4)) {
+            cluster.electingShardIds.add(0);
+            cluster.witnessNodeIds.add(3);
+            cluster.unreachableNodeIds.add(3);
+            Path clusterFilePath = directory.resolve("cluster.json");
+            cluster.createClusterFile().writeFile(clusterFilePath);
+
+            String output = runCommand(1, "recover", "--cluster=" + clusterFilePath);
+
+            assertTrue(output.contains("Shard 0 waits for the unreachable nodes [3]"), output);
+        }
+    }
+
+    @Test
+    void refusesShardInLastIdEpoch(@TempDir Path directory) throws IOException {
+        try (MockCluster cluster = new MockCluster(3)) {
+            cluster.hasDirectoryLeader = false;
+            cluster.isDirectoryVerified = false;
+            cluster.nodeIdsWithWriteRefusal.add(2);
+            cluster.idEpoch = IdEpochs.MAX_EPOCH;
+            Path clusterFilePath = directory.resolve("cluster.json");
+            cluster.createClusterFile().writeFile(clusterFilePath);
+
+            String output = runCommand(1, "recover", "--accept-data-loss", "--cluster=" + clusterFilePath);
+
+            assertTrue(output.contains("would overflow its transaction IDs"), output);
+        }
+    }
+
     @ParameterizedTest(name = "isVerified={0} hasWriteRefusal={1}")
     @CsvSource({
         "false, true, repeat the command with --accept-data-loss",
