@@ -242,6 +242,7 @@ public final class ShardReplica implements AutoCloseable {
 
     /** Reports that the connection to nodeId closed. */
     public void handlePeerDisconnect(int nodeId) {
+        engine.handlePeerDisconnect(nodeId);
         replica.handleDisconnect(nodeId);
     }
 

@@ -166,6 +166,12 @@ public final class ShardEngine implements StateMachine {
         }
     }
 
+    public void handlePeerDisconnect(int nodeId) {
+        if (leader != null) {
+            leader.getHistories().getWitnessCheck().handleDisconnect(nodeId);
+        }
+    }
+
     /** Makes a leader stop waiting for the witnesses among nodeIds, which an operator has declared destroyed. */
     public void waiveWitnesses(List<Integer> nodeIds) {
         if (leader != null) {

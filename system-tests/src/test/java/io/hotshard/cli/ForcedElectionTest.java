@@ -228,6 +228,28 @@ final class ForcedElectionTest {
         }
     }
 
+    /** The deposits follow within the interval of the periodic writes, so only the stop stores their position. */
+    @Test
+    void detectsLossOfLastCommitsBeforeOrderlyStop() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.close();
+            cluster.backUpShard(0);
+            Path positionsFile = cluster.getNodeDirectory(0).path().resolve("data/agent/shard-positions");
+            Files.deleteIfExists(positionsFile);
+            cluster.startAllNodes();
+            cluster.waitForStatus(_ -> Files.exists(positionsFile));
+            Files.delete(positionsFile);
+            cluster.fundWallets();
+            cluster.close();
+
+            cluster.restoreShard(0);
+            cluster.startNode(0);
+
+            cluster.waitForStatus(status -> status.hasHistoryConflict(0));
+        }
+    }
+
     @Test
     void warnsOfAbandonedLogUntilItIsDeleted() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {

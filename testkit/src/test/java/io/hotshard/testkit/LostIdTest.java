@@ -251,6 +251,24 @@ final class LostIdTest {
         assertEquals(IdEpochs.getEpoch(maxIssuedId) + 1, IdEpochs.getEpoch(allocateId()));
     }
 
+    /** The lost recovery returned the counter to the corrected clocks, so no position bounds its scheduled-call IDs. */
+    @Test
+    void exceedsScheduledCallIdsOfLostRecoveryThatRestartedWitnessRecords() throws IOException {
+        test.close();
+        test = new RestorableCluster(1, 2 * NODE_COUNT, 0, 1, false);
+        List<DiskImage> copies = copyDisks();
+        electLeaderWithClocksAhead(HOUR_MS);
+        recoverFromFirstCopy(copyDisks());
+        long lostId = readLastScheduledCallId();
+        test.cluster.runFor(SETTLING_MS);
+        restartNodes();
+
+        recoverFromFirstCopy(copies);
+
+        long id = readLastScheduledCallId();
+        assertTrue(id > lostId, "id=" + id + " does not exceed lostId=" + lostId);
+    }
+
     @Test
     void continuesEpochOnNewShard() throws IOException {
         issueIds(1);
@@ -260,6 +278,11 @@ final class LostIdTest {
         isolatePartition();
 
         assertNextIdExceedsIssuedIds();
+    }
+
+    private long readLastScheduledCallId() throws IOException {
+        issueIds(1);
+        return takeBackup().backup().getManifest().lastScheduledCallId();
     }
 
     private void isolatePartition() {

@@ -267,7 +267,7 @@ final class WitnessCheckTest {
         HistoryPosition forkedPosition = new HistoryPosition(7, 7, Long.MAX_VALUE / 2);
         int witnessNodeId = otherNodeIds.getFirst();
         byte[] report = new ControlMessage.PositionReport(
-                        new WitnessReport(SHARD_ID, forkedPosition, HistoryPosition.NONE, true, false, false, 0))
+                        new WitnessReport(SHARD_ID, forkedPosition, HistoryPosition.NONE, true, false, false, 0, 0))
                 .encodeFrame();
         test.restoreNode(witnessNodeId, DiskImage.EMPTY);
         test.cluster
@@ -333,6 +333,24 @@ final class WitnessCheckTest {
 
         assertEquals(WitnessStatus.NONE, getStatus());
         assertEquals(List.of(1L), readCounter());
+    }
+
+    /** A single restart could coincide with the periodic report. */
+    @Test
+    void resumesIdleShardThroughWitnessThatRestartedOneSecondEarlier() {
+        incrementCounter();
+        crashNodes(otherNodeIds.subList(1, otherNodeIds.size()));
+        SimulatedNode witness = test.cluster.getNodes().get(otherNodeIds.getFirst());
+        for (int round = 0; round < 2; round++) {
+            witness.crashProcess(false);
+            witness.startProcess();
+            test.cluster.runFor(1000);
+
+            crashNodes(shardNodeIds);
+            startNodes(shardNodeIds);
+
+            assertEquals(WitnessStatus.NONE, getStatus());
+        }
     }
 
     @Test
@@ -430,7 +448,7 @@ final class WitnessCheckTest {
         test.cluster.runFor(SETTLING_MS);
 
         WitnessReply reply = new WitnessReply(
-                SHARD_ID, reports.getLast().position(), reports.getLast().position(), true, 0);
+                SHARD_ID, reports.getLast().position(), reports.getLast().position(), true, 0, 0);
         getLeader()
                 .deliverInput(replica ->
                         replica.receiveWitnessReply(test.cluster.getNodes().size(), reply));

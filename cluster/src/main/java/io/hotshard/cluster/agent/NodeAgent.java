@@ -174,6 +174,11 @@ public final class NodeAgent {
         commands.addCommand(command, callback);
     }
 
+    /** Blocks, to store what this node has witnessed. The agent's thread and its disk's tasks must have ended. */
+    public void storeWitnessRecords() {
+        witnessRecords.writeFinalChanges();
+    }
+
     /** Call it first, and after every group of inputs. Returns the monotonic time by which to call it again. */
     public long poll() {
         long nowMs = getTimeMs();

@@ -39,7 +39,10 @@ final class NodeFiles {
     /** A committed position that the node has recorded as a witness. */
     record ShardPosition(int shardId, HistoryPosition position) {}
 
-    record ShardPositions(List<ShardPosition> positions) {}
+    record ScheduledCallBound(int shardId, long lastScheduledCallId) {}
+
+    /** @param scheduledCallBounds empty in a file of b781a51f, whose positions bound those IDs too */
+    record ShardPositions(List<ShardPosition> positions, List<ScheduledCallBound> scheduledCallBounds) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeFiles.class);
     private static final String STATE_FILE_NAME = "cluster-state";
@@ -68,20 +71,20 @@ final class NodeFiles {
     }
 
     /** Returns none if the file is absent or damaged. */
-    List<ShardPosition> readPositions() throws IOException {
+    ShardPositions readPositions() throws IOException {
         ShardPositions stored = readFile(POSITIONS_FILE_NAME, content -> {
             ByteReader reader = new ByteReader(content);
             UnsupportedFormatException.checkVersion(
                     POSITIONS_FILE_NAME, reader.readByte(), POSITIONS_FORMAT_VERSION, POSITIONS_FORMAT_VERSION);
             return Codecs.getCodec(ShardPositions.class).decode(reader);
         });
-        return stored == null ? List.of() : stored.positions();
+        return stored == null ? new ShardPositions(List.of(), List.of()) : stored;
     }
 
-    void writePositions(List<ShardPosition> positions) throws IOException {
+    void writePositions(ShardPositions positions) throws IOException {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(POSITIONS_FORMAT_VERSION);
-        Codecs.getCodec(ShardPositions.class).encode(new ShardPositions(positions), writer);
+        Codecs.getCodec(ShardPositions.class).encode(positions, writer);
         replaceFile(POSITIONS_FILE_NAME, writer.toByteArray());
     }
 

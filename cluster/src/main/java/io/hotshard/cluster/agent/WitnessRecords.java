@@ -1,12 +1,13 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.agent.NodeFiles.ScheduledCallBound;
+import io.hotshard.cluster.agent.NodeFiles.ShardPositions;
 import io.hotshard.cluster.agent.NodeFiles.ShardPosition;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.protocol.HistoryPosition;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * a loss, and never feigns one, so the file is written in the background.
  */
 final class WitnessRecords {
+    private static final String WRITE_DESCRIPTION = "store the positions of shards";
     private static final long WRITE_INTERVAL_MS = 2_000;
 
     /** Limits the warnings of a full disk. */
@@ -25,6 +27,7 @@ final class WitnessRecords {
     private final NodeFiles files;
     private final FileTasks tasks;
     private final NavigableMap<Integer, HistoryPosition> positionsByShardId = new TreeMap<>();
+    private final NavigableMap<Integer, Long> lastScheduledCallIdsByShardId = new TreeMap<>();
     private final Set<Integer> continuousShardIds = new HashSet<>();
     private boolean hasChanged;
     private long nextWriteMs = Long.MIN_VALUE;
@@ -33,7 +36,9 @@ final class WitnessRecords {
     WitnessRecords(NodeFiles files, FileTasks tasks) throws IOException {
         this.files = files;
         this.tasks = tasks;
-        files.readPositions().forEach(stored -> positionsByShardId.put(stored.shardId(), stored.position()));
+        ShardPositions stored = files.readPositions();
+        stored.positions().forEach(entry -> positionsByShardId.put(entry.shardId(), entry.position()));
+        stored.scheduledCallBounds().forEach(bound -> lastScheduledCallIdsByShardId.put(bound.shardId(), bound.lastScheduledCallId()));
     }
 
     /** Returns null if the report needs no reply. */
@@ -43,13 +48,16 @@ final class WitnessRecords {
         HistoryPosition recorded = report.advanceRecord(positionsByShardId.getOrDefault(shardId, HistoryPosition.NONE));
         hasChanged |= !recorded.equals(positionsByShardId.put(shardId, recorded));
         boolean isRecorded = report.matchesRecord(recorded);
+        if (isRecorded) {
+            lastScheduledCallIdsByShardId.merge(shardId, report.lastScheduledCallId(), Math::max);
+        }
         if (isRecorded && report.isChecked()) {
             continuousShardIds.add(shardId);
         }
         return isRecorded && !report.needsReply()
                 ? null
                 : new WitnessReply(
-                        shardId, report.position(), recorded, continuousShardIds.contains(shardId), directoryVersion);
+                        shardId, report.position(), recorded, continuousShardIds.contains(shardId), directoryVersion, lastScheduledCallIdsByShardId.getOrDefault(shardId, 0L));
     }
 
     void writeChanges(long nowMs) {
@@ -58,12 +66,24 @@ final class WitnessRecords {
         }
         hasChanged = false;
         nextWriteMs = Long.MAX_VALUE;
-        List<ShardPosition> positions = positionsByShardId.entrySet().stream()
-                .map(entry -> new ShardPosition(entry.getKey(), entry.getValue()))
-                .toList();
-        tasks.submitWork("store the positions of shards", () -> files.writePositions(positions), succeeded -> {
+        ShardPositions positions = copyPositions();
+        tasks.submitWork(WRITE_DESCRIPTION, () -> files.writePositions(positions), succeeded -> {
             hasChanged |= !succeeded;
             nextWriteMs = nowMs + (succeeded ? WRITE_INTERVAL_MS : RETRY_INTERVAL_MS);
         });
+    }
+
+    /** Blocks. No task may write the file meanwhile or afterwards. */
+    void writeFinalChanges() {
+        // A task that was submitted can have been skipped.
+        if (hasChanged || nextWriteMs == Long.MAX_VALUE) {
+            FileTasks.runWork(WRITE_DESCRIPTION, () -> files.writePositions(copyPositions()));
+        }
+    }
+
+    private ShardPositions copyPositions() {
+        return new ShardPositions(
+                positionsByShardId.entrySet().stream().map(entry -> new ShardPosition(entry.getKey(), entry.getValue())).toList(),
+                lastScheduledCallIdsByShardId.entrySet().stream().map(entry -> new ScheduledCallBound(entry.getKey(), entry.getValue())).toList());
     }
 }

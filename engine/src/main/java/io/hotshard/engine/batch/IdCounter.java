@@ -138,6 +138,11 @@ final class IdCounter {
         skipScheduledCallIds(IdEpochs.getCounter(lostId), inheritedScheduledCallLead + MAX_UNREPORTED_ID_COUNT);
     }
 
+    /** A lost history that started an epoch can have had a greater lead than the inherited one. */
+    void skipLostScheduledCallIds(long lostId) {
+        skipScheduledCallIds(lostId, MAX_UNREPORTED_ID_COUNT);
+    }
+
     /**
      * Keeps the clock's counter above one that has followed clocks that were ahead, here or on another shard. Clocks that
      * are behind look the same, so a step forward reduces the shift again.

@@ -237,6 +237,12 @@ public final class ShardMetadata {
         loggingRequired |= ids.hasChanges();
     }
 
+    /** Continues above lostId, the last scheduled-call ID that a witness knows, and above those that can have followed it. */
+    public void skipLostScheduledCallIds(long lostId) {
+        ids.skipLostScheduledCallIds(lostId);
+        loggingRequired |= ids.hasChanges();
+    }
+
     /** Returns false until {@link #advanceTime} has had a known time. An ID allocated earlier could repeat a lost one. */
     public boolean canAllocateIds() {
         return time.hasQuorumTime();

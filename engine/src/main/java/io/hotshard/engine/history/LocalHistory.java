@@ -121,6 +121,14 @@ final class LocalHistory {
         }
     }
 
+    long getLastScheduledCallId() {
+        return metadata.getLastScheduledCallId();
+    }
+
+    void skipLostScheduledCallIds(long lostId) {
+        metadata.skipLostScheduledCallIds(lostId);
+    }
+
     /** Starts an ID epoch above that of lostPosition. Returns whether that has committed. */
     boolean skipLostIds(HistoryPosition lostPosition) {
         metadata.skipLostIds(lostPosition.lastId());

@@ -115,7 +115,12 @@ public final class WitnessCheck {
             return;
         }
         HistoryPosition recorded = reply.recordedPosition();
-        if (!localHistory.containsPosition(recorded)) {
+        boolean isMissing = !localHistory.containsPosition(recorded);
+        if (isMissing || state == NEW_HISTORY) {
+            // A recovery's first leader can have replaced the record, and failed before its own skip committed.
+            localHistory.skipLostScheduledCallIds(reply.lastScheduledCallId());
+        }
+        if (isMissing) {
             if (!localHistory.isLossAccepted(recorded)) {
                 handleMissingPosition(nodeId, recorded);
                 return;
@@ -142,6 +147,13 @@ public final class WitnessCheck {
     public void waiveWitnesses(List<Integer> nodeIds) {
         if (state == AWAITING_WITNESSES) {
             destroyedNodeIds.addAll(nodeIds);
+        }
+    }
+
+    /** A witness that restarts is continuous only from its next report, which an idle shard would send seconds later. */
+    public void handleDisconnect(int nodeId) {
+        if (state == CHECKED) {
+            reporter.forgetRecord(nodeId);
         }
     }
 

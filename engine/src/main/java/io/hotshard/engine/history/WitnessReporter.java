@@ -93,6 +93,6 @@ final class WitnessReporter {
                         isChecked,
                         isSuspended.getAsBoolean(),
                         needsReply,
-                        directoryVersion));
+directoryVersion, localHistory.getLastScheduledCallId()));
     }
 }

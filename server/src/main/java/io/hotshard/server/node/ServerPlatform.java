@@ -114,6 +114,7 @@ final class ServerPlatform implements NodePlatform {
         stopped.join();
         try {
             agentDisk.waitUntilIdle();
+            runtime.getAgent().storeWitnessRecords();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
