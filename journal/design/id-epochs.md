@@ -26,7 +26,7 @@ An ID is `epoch << 53 | counter`. A new epoch sets the counter to the clock's va
 - A restore adds 16, not the 32 first proposed. Outbox keys are IDs plus 2^60, so the last epoch is 894. That allows a chain of 55 restores.
   Both commands refuse to pass it.
 - A scheduled call's ID has the shard ID in its top bits. It is the counter plus a logged lead, which grows when an epoch lowers the counter. A
-  lower ID could overwrite a pending call with the same time. The manifest has the highest one (backup format 3).
+  lower ID could overwrite a pending call with the same time. The manifest has the highest one (backup format 3), and so do the witnesses.
 - Code that orders two *different* histories in time compares counters, not IDs.
 
 `continueAfterRecovery`, the restore's gap and the three limits are deleted.

@@ -245,10 +245,15 @@ final class RecoverCommand extends ClusterCommand {
     /** Includes a shard that is electing a leader by itself, since that leader can have to wait for the stopped witnesses. */
     private List<WitnessWaiver> listWitnessWaivers(ClusterSurvey survey) {
         return survey.status().shards().stream()
-                .filter(shard -> shardId == null ? !lacksQuorum(shard, survey) : shardId == shard.shardId() && shard.leaderNodeId() != null)
-                .map(shard -> new WitnessWaiver(shard.shardId(), shard.leaderNodeId() == null
-                        ? RecoveryAdvice.listStoppedWitnessNodeIds(shard, survey.reportsByNodeId())
-                        : DestroyedNodesRecovery.createPlan(shard, survey).getMissingNodeIds()))
+                .filter(shard -> shardId == null
+                        ? !lacksQuorum(shard, survey)
+                        : shardId == shard.shardId() && shard.leaderNodeId() != null)
+                .map(shard -> new WitnessWaiver(
+                        shard.shardId(),
+                        shard.leaderNodeId() == null
+                                ? RecoveryAdvice.listStoppedWitnessNodeIds(shard, survey.reportsByNodeId())
+                                : DestroyedNodesRecovery.createPlan(shard, survey)
+                                        .getMissingNodeIds()))
                 .filter(waiver -> !waiver.nodeIds().isEmpty())
                 .toList();
     }

@@ -14,7 +14,8 @@ final class StatusCommand extends ClusterCommand {
 
     @Option(
             names = "--check",
-            description = "Exits with code 1 unless the verdict is HEALTHY and no node is warming up. Ignores a client's claim of a missing commit.")
+            description =
+                    "Exits with code 1 unless the verdict is HEALTHY and no node is warming up. Ignores a client's claim of a missing commit.")
     private boolean check;
 
     /** Without --check, a report of an unhealthy cluster is a success, unless no node contributed to it. */

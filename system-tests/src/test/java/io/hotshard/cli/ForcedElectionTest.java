@@ -241,6 +241,7 @@ final class ForcedElectionTest {
             cluster.waitForStatus(_ -> Files.exists(positionsFile));
             Files.delete(positionsFile);
             cluster.fundWallets();
+            cluster.getServer(0).drainNode();
             cluster.close();
 
             cluster.restoreShard(0);

@@ -335,6 +335,29 @@ final class WitnessCheckTest {
         assertEquals(List.of(1L), readCounter());
     }
 
+    /** A limit of the guarantees. */
+    @Test
+    void servesOldStateUntilOtherWitnessReturnsIfContinuousOneWasCutOff() {
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+        List<DiskImage> copies = test.copyDisks();
+        List<SimulatedNode> nodes = test.cluster.getNodes();
+        int cutOffEndpoint = nodes.get(otherNodeIds.getFirst()).getEndpoint();
+        shardNodeIds.forEach(
+                nodeId -> test.cluster.getNetwork().blockLink(nodes.get(nodeId).getEndpoint(), cutOffEndpoint));
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+        crashNodes(otherNodeIds.subList(1, otherNodeIds.size()));
+        test.cluster.getNetwork().unblockAllLinks();
+
+        restoreShardNodes(copies);
+        assertEquals(List.of(1L), readCounter());
+
+        startNodes(otherNodeIds.subList(1, 2));
+        assertEquals(otherNodeIds.subList(1, 2), getStatus().conflictingNodeIds());
+        assertEquals(List.of(), readCounter());
+    }
+
     /** A single restart could coincide with the periodic report. */
     @Test
     void resumesIdleShardThroughWitnessThatRestartedOneSecondEarlier() {

@@ -36,17 +36,17 @@ final class FileTasks {
 
     /** Runs work, and then tells onFinished, on the agent's thread, whether it succeeded. */
     void submitWork(String description, Work work, Consumer<Boolean> onFinished) {
-        disk.submit(Disk.Queue.BACKGROUND, _ -> runWork(description, work), onFinished);
-    }
-
-    /** Blocks, and returns whether work succeeded. */
-    static boolean runWork(String description, Work work) {
-        try {
-            work.run();
-            return true;
-        } catch (IOException | UncheckedIOException | DirectoryIteratorException e) {
-            LOGGER.warn("Cannot {}: {}", description, e.toString());
-            return false;
-        }
+        disk.submit(
+                Disk.Queue.BACKGROUND,
+                _ -> {
+                    try {
+                        work.run();
+                        return true;
+                    } catch (IOException | UncheckedIOException | DirectoryIteratorException e) {
+                        LOGGER.warn("Cannot {}: {}", description, e.toString());
+                        return false;
+                    }
+                },
+                onFinished);
     }
 }

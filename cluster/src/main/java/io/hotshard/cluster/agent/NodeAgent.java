@@ -174,9 +174,9 @@ public final class NodeAgent {
         commands.addCommand(command, callback);
     }
 
-    /** Blocks, to store what this node has witnessed. The agent's thread and its disk's tasks must have ended. */
-    public void storeWitnessRecords() {
-        witnessRecords.writeFinalChanges();
+    /** Stores what this node has witnessed. onFinished runs on the agent's thread, also after a failure. */
+    public void storeWitnessRecords(Runnable onFinished) {
+        witnessRecords.writeRecords(_ -> onFinished.run());
     }
 
     /** Call it first, and after every group of inputs. Returns the monotonic time by which to call it again. */

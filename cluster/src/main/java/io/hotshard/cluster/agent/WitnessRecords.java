@@ -1,8 +1,8 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.cluster.agent.NodeFiles.ScheduledCallBound;
-import io.hotshard.cluster.agent.NodeFiles.ShardPositions;
 import io.hotshard.cluster.agent.NodeFiles.ShardPosition;
+import io.hotshard.cluster.agent.NodeFiles.ShardPositions;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.protocol.HistoryPosition;
@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * a loss, and never feigns one, so the file is written in the background.
  */
 final class WitnessRecords {
-    private static final String WRITE_DESCRIPTION = "store the positions of shards";
     private static final long WRITE_INTERVAL_MS = 2_000;
 
     /** Limits the warnings of a full disk. */
@@ -38,7 +38,8 @@ final class WitnessRecords {
         this.tasks = tasks;
         ShardPositions stored = files.readPositions();
         stored.positions().forEach(entry -> positionsByShardId.put(entry.shardId(), entry.position()));
-        stored.scheduledCallBounds().forEach(bound -> lastScheduledCallIdsByShardId.put(bound.shardId(), bound.lastScheduledCallId()));
+        stored.scheduledCallBounds()
+                .forEach(bound -> lastScheduledCallIdsByShardId.put(bound.shardId(), bound.lastScheduledCallId()));
     }
 
     /** Returns null if the report needs no reply. */
@@ -57,7 +58,12 @@ final class WitnessRecords {
         return isRecorded && !report.needsReply()
                 ? null
                 : new WitnessReply(
-                        shardId, report.position(), recorded, continuousShardIds.contains(shardId), directoryVersion, lastScheduledCallIdsByShardId.getOrDefault(shardId, 0L));
+                        shardId,
+                        report.position(),
+                        recorded,
+                        continuousShardIds.contains(shardId),
+                        directoryVersion,
+                        lastScheduledCallIdsByShardId.getOrDefault(shardId, 0L));
     }
 
     void writeChanges(long nowMs) {
@@ -66,24 +72,25 @@ final class WitnessRecords {
         }
         hasChanged = false;
         nextWriteMs = Long.MAX_VALUE;
-        ShardPositions positions = copyPositions();
-        tasks.submitWork(WRITE_DESCRIPTION, () -> files.writePositions(positions), succeeded -> {
+        writeRecords(succeeded -> {
             hasChanged |= !succeeded;
             nextWriteMs = nowMs + (succeeded ? WRITE_INTERVAL_MS : RETRY_INTERVAL_MS);
         });
     }
 
-    /** Blocks. No task may write the file meanwhile or afterwards. */
-    void writeFinalChanges() {
-        // A task that was submitted can have been skipped.
-        if (hasChanged || nextWriteMs == Long.MAX_VALUE) {
-            FileTasks.runWork(WRITE_DESCRIPTION, () -> files.writePositions(copyPositions()));
-        }
+    /** Writes at once, after any write that is in progress. */
+    void writeRecords(Consumer<Boolean> onFinished) {
+        ShardPositions positions = copyPositions();
+        tasks.submitWork("store the positions of shards", () -> files.writePositions(positions), onFinished);
     }
 
     private ShardPositions copyPositions() {
         return new ShardPositions(
-                positionsByShardId.entrySet().stream().map(entry -> new ShardPosition(entry.getKey(), entry.getValue())).toList(),
-                lastScheduledCallIdsByShardId.entrySet().stream().map(entry -> new ScheduledCallBound(entry.getKey(), entry.getValue())).toList());
+                positionsByShardId.entrySet().stream()
+                        .map(entry -> new ShardPosition(entry.getKey(), entry.getValue()))
+                        .toList(),
+                lastScheduledCallIdsByShardId.entrySet().stream()
+                        .map(entry -> new ScheduledCallBound(entry.getKey(), entry.getValue()))
+                        .toList());
     }
 }

@@ -125,6 +125,11 @@ public final class NodeRuntime implements NodeHost {
         return agent.poll();
     }
 
+    /** See {@link NodeAgent#storeWitnessRecords}. */
+    public void storeWitnessRecords(Runnable onFinished) {
+        executeTask(() -> agent.storeWitnessRecords(onFinished));
+    }
+
     /** See {@link NodeAgent#submitCommand}. */
     public void submitCommand(Command command, NodeAgent.CommandCallback callback) {
         executeTask(() -> agent.submitCommand(command, callback));

@@ -14,4 +14,5 @@ public record WitnessReply(
         HistoryPosition reportedPosition,
         HistoryPosition recordedPosition,
         boolean isContinuous,
-        long directoryVersion, long lastScheduledCallId) {}
+        long directoryVersion,
+        long lastScheduledCallId) {}

@@ -17,7 +17,8 @@ public record WitnessReport(
         boolean isChecked,
         boolean isSuspended,
         boolean needsReply,
-        long directoryVersion, long lastScheduledCallId) {
+        long directoryVersion,
+        long lastScheduledCallId) {
     /** Returns the record that follows recordedPosition. Only a leader that has checked a term's record replaces it. */
     public HistoryPosition advanceRecord(HistoryPosition recordedPosition) {
         boolean isAdvanced = position.isInSameTerm(recordedPosition)

@@ -93,6 +93,7 @@ final class WitnessReporter {
                         isChecked,
                         isSuspended.getAsBoolean(),
                         needsReply,
-directoryVersion, localHistory.getLastScheduledCallId()));
+                        directoryVersion,
+                        localHistory.getLastScheduledCallId()));
     }
 }

@@ -37,9 +37,12 @@ public record ClusterStatus(
 
     /** Any caller can claim a missing commit, so such a warning alone must not block a procedure such as a rolling restart. */
     public boolean hasProblemBesidesClientClaims() {
-        return !healthy() || !quarantines.isEmpty()
-                || listAllShards().stream().anyMatch(shard -> shard.health() != Health.HEALTHY
-                        && !HistoryAssessment.describeClientClaim(shard.shardId()).equals(shard.problem()));
+        return !healthy()
+                || !quarantines.isEmpty()
+                || listAllShards().stream()
+                        .anyMatch(shard -> shard.health() != Health.HEALTHY
+                                && !HistoryAssessment.describeClientClaim(shard.shardId())
+                                        .equals(shard.problem()));
     }
 
     public boolean hasWarmingNode() {

@@ -34,9 +34,7 @@ final class HistoryAssessment {
             return shard;
         }
         ShardSummary summary = leader.history().lacksClientPosition()
-                ? shard.withProblem(
-                        Health.WARNING,
-describeClientClaim(shard.shardId()))
+                ? shard.withProblem(Health.WARNING, describeClientClaim(shard.shardId()))
                 : shard;
         return addPeerProblem(addWitnessProblem(summary, leader.history().witnesses()), leader);
     }

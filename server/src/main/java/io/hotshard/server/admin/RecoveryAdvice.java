@@ -45,7 +45,9 @@ public final class RecoveryAdvice {
                 .flatMap(replica -> Stream.ofNullable(reportsByNodeId.get(replica.nodeId())))
                 .flatMap(report -> report.findShard(shard.shardId()).stream())
                 .flatMap(status -> status.witnessNodeIds().stream())
-                .filter(nodeId -> !reportsByNodeId.containsKey(nodeId)).distinct().sorted()
+                .filter(nodeId -> !reportsByNodeId.containsKey(nodeId))
+                .distinct()
+                .sorted()
                 .toList();
     }
 }

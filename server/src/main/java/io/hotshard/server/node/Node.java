@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +53,8 @@ public final class Node implements AutoCloseable {
     /** A forwarded call ends within the client's timeout, and its response must then reach the socket. */
     private static final Duration HTTP_DRAIN_TIMEOUT =
             ClientOptions.DEFAULT.timeout().plusSeconds(1);
+
+    private static final Duration WITNESS_WRITE_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeConfig config;
     private final ServerPlatform platform;
@@ -243,6 +246,9 @@ public final class Node implements AutoCloseable {
         waitWhile("leading", isLeading, Duration.ofMillis(timeoutMs));
         httpAdmission.stopAdmitting();
         waitWhile("serving HTTP requests", httpAdmission::hasActiveRequests, HTTP_DRAIN_TIMEOUT);
+        AtomicBoolean isStoring = new AtomicBoolean(true);
+        runtime.storeWitnessRecords(() -> isStoring.set(false));
+        waitWhile("storing the positions of shards", isStoring::get, WITNESS_WRITE_TIMEOUT);
     }
 
     private static void waitWhile(String activity, BooleanSupplier isActive, Duration timeout) {

@@ -114,7 +114,6 @@ final class ServerPlatform implements NodePlatform {
         stopped.join();
         try {
             agentDisk.waitUntilIdle();
-            runtime.getAgent().storeWitnessRecords();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

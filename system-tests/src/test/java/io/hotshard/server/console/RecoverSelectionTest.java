@@ -1,12 +1,12 @@
 package io.hotshard.server.console;
 
-import io.hotshard.engine.batch.IdEpochs;
-import org.junit.jupiter.api.Test;
 import static io.hotshard.cli.CommandRunner.runCommand;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.engine.batch.IdEpochs;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
