@@ -178,6 +178,7 @@ final class HomeInferenceTest {
     }
 
     @Test
+    @SuppressWarnings("UnusedMethod") // The constructors are only analyzed.
     void findsConstructorsThatCanChangeArrays() {
         record Checked(long id, int[] seats) {
             Checked {
