@@ -318,7 +318,7 @@ final class RetryAcrossVersionsTest {
         // A scan fails outside the home partition.
         String definition = """
                 , TransactionFunction.define("count", Payment.class, Total.class).homeIn(KIND, %s)
-                        .reads((context, payment) -> Result.ok(new Total(context.scan(ITEMS, payment.senderId(), 0, 1).size())))""";
+                        .reads((context, payment) -> Result.ok(new Total(context.scan(ITEMS, payment.senderId(), 0, 1).size())))""".formatted(selector);
         startCluster(
                 3,
                 AT_SENDER
@@ -327,7 +327,7 @@ final class RetryAcrossVersionsTest {
                                 static final Table<Item> ITEMS = Table.define(2, "items", KIND, Item.class);
                                 static final Table<Counter>""")
                         .replaceCode("List.of(COUNTERS)", "List.of(COUNTERS, ITEMS)")
-                        .insertCode("functions", definition.formatted(selector))
+                        .insertCode("functions", definition)
                         .buildJar(directory));
         TransactionFunction<Payment, Total> countAtRecipient = TransactionFunction.define(
                         "count", Payment.class, Total.class)

@@ -143,6 +143,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         EncodedCall encodedCall = call.encodeCall(new Catalog(new Functions(List.of(), List.of(function))));
 
         assertEquals(function.getHomeKind().hashPartition(7), encodedCall.getPartitionHash());
+        assertThrows(AssertionError.class, () -> new Unconstructible(7));
     }
 
     @Test
