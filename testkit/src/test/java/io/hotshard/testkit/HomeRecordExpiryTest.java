@@ -6,6 +6,7 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.RequestId;
@@ -75,6 +76,19 @@ final class HomeRecordExpiryTest {
         cluster.runFor(FLOOR_DIFFERENCE_MS);
 
         assertParkedCallExpires(createRequestId(FLOOR_DIFFERENCE_MS + REMAINING_RETENTION_MS - RETENTION_MS));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the home cannot tell that its time is wrong, and assumes that the record has expired",
+            withExceptions = AssertionFailedError.class)
+    void executesNewRequestWhileClocksOfItsHomeAreFarAhead() {
+        getHost(HOME).getNode().setWallOffsetMs(2 * RETENTION_MS);
+        cluster.runFor(1000);
+
+        assertNull(requests.submitCall(ADD_RAW_ENTRY, entry, createRequestId(0))
+                .get()
+                .error());
     }
 
     private void assertParkedCallExpires(RequestId requestId) {

@@ -40,13 +40,12 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     @AutoClose
     private final TallyCluster cluster = new TallyCluster(new Catalog(TallyApplication.withHome(Entry::entryId)));
 
-    private final RequestId requestId = cluster.createRequestId();
+    private RequestId requestId = cluster.createRequestId();
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();
-    private long lastIdMs = requestId.getTimestampMs();
 
     @Override
     public long getLastIdMs() {
-        return lastIdMs;
+        return requestId.getTimestampMs();
     }
 
     @Override
@@ -124,15 +123,15 @@ final class LegacyLookupScenarioTest implements LegacyResults {
 
     @Test
     void looksUpIdInTheFutureBeforeItRefusesIt() {
-        lastIdMs += Scenario.HOUR_MS;
-        RequestId futureId = RequestId.derive(lastIdMs, "future");
+        requestId = RequestId.derive(getLastIdMs() + Scenario.HOUR_MS, "future");
         upgradeTo(DECLARED);
 
+        assertEquals(ErrorCode.UNKNOWN_FUNCTION, fetchLegacyResult(5));
         assertEquals(
                 LEGACY_RESULT,
-                finishLookup(cluster.submitEntry(5, futureId), encodeLegacyReply())
+                finishLookup(cluster.submitEntry(5, requestId), encodeLegacyReply())
                         .requireResult());
-        assertError(ErrorCode.INVALID_REQUEST_ID, finishLookup(cluster.submitEntry(6, futureId), new byte[0]));
+        assertError(ErrorCode.INVALID_REQUEST_ID, finishLookup(cluster.submitEntry(6, requestId), new byte[0]));
     }
 
     @Test

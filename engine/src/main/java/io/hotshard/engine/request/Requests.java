@@ -265,7 +265,7 @@ public final class Requests {
 
     private boolean checkLead(ClientCall call) {
         long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
-        if (metadata.isInFuture(call.partitionHash, timestampMs)) {
+        if (metadata.isInFuture(call.partitionHash, timestampMs) && !call.isLegacyLookup()) {
             failCall(call, createFutureIdError(timestampMs));
             return false;
         }
