@@ -20,8 +20,10 @@ checked, and can use a forbidden API or select other home partitions.
 | Repack the jar without its other versions | The digest would depend on the compressor, and nodes compare digests |
 | **Append a marker when a multi-release jar enters the cluster** | Chosen. The bytes alone decide, also in backups, and no format changes. |
 
-`init`, `deploy` and a node's configured jar get the marker. The exception is the configured jar of a cluster that an earlier release created:
-a marker would change its digest, and the node would deploy it as a replacement. Such a node logs a warning, and `deploy` selects the versions.
+`init`, `deploy` and a node's configured jar get the marker. The exception is the unchanged configured jar of a cluster that an earlier release
+created. At first every configured jar of such a cluster was excepted, with a warning, so a replacement ran its base classes. Now an application's
+ID omits the marker, and a node adds the marker if that ID differs from the one of its last start. With the marker in the ID, an emptied node
+could not tell which of two IDs its jar has, and would ignore a later rollback.
 
 **Tests.** `ApplicationClassLoaderTest` compares each observation with the JDK's loader. `ReleasedDataTest` opens a multi-release jar that
 b781a51f deployed, and deploys it again.

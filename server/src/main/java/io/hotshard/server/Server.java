@@ -4,8 +4,6 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeStatus;
-import io.hotshard.server.application.LoadedApplication;
-import io.hotshard.server.application.MultiReleaseJars;
 import io.hotshard.server.application.QuarantineExchange;
 import io.hotshard.server.backup.BackupRoute;
 import io.hotshard.server.config.ConfigurationException;
@@ -193,12 +191,8 @@ public final class Server implements AutoCloseable {
             if (jarFile == null || InitialApplication.findDescriptor(config) != null) {
                 return ApplicationCode.loadFile(jarFile);
             }
-            // An earlier release created the cluster. With a marker, its unchanged jar would count as replaced.
-            byte[] jar = LoadedApplication.readUnmarkedJar(jarFile);
-            if (MultiReleaseJars.enableVersions(jar).length != jar.length) {
-                LOGGER.warn("The versioned classes of {} run only after 'hotshard deploy'", jarFile);
-            }
-            return ApplicationCode.loadJar(jar);
+            // An earlier release created the cluster, so ApplicationHost enables versions only if the jar has changed.
+            return ApplicationCode.loadUnmarkedFile(jarFile);
         } catch (ConfigurationException e) {
             throw directory.createKeyError("applicationJar", String.valueOf(e.getMessage()));
         }

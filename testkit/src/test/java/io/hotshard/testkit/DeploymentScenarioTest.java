@@ -31,11 +31,7 @@ final class DeploymentScenarioTest {
     private final SimulatedCluster cluster = ControlledCluster.createCluster(
             1, application, NODE_COUNT, 0, NODE_COUNT, ControlOptions.createDefault(1L << 32));
 
-    private final SimulatedDeploys deploys = new SimulatedDeploys(
-            cluster,
-            version -> new Catalog(application, version, FunctionMonitor.NONE),
-            false,
-            new SplittableRandom(1));
+    private SimulatedDeploys deploys = createDeploys(false);
 
     @Test
     void runsApplicationOfInitBeforeAnyCommit() {
@@ -162,6 +158,33 @@ final class DeploymentScenarioTest {
         deploys.deployJar(getNode(0), CONFLICTING_JAR, deploys::uploadPart);
         deploys.waitUntilDeployed();
         assertEquals(CONFLICTING_JAR, deploys.getRunningJar());
+    }
+
+    /** The first release recorded no configured jar, so the history lacks those that were replaced under it. */
+    @Test
+    void ignoresUnknownJarOfEmptiedNodeAfterUpgrade() {
+        deploys = createDeploys(true);
+        IntStream.range(0, NODE_COUNT).forEach(nodeId -> deploys.setConfiguredJar(nodeId, THIRD_JAR));
+        startCluster();
+
+        deploys.setConfiguredJar(1, SECOND_JAR);
+        getNode(1).crashProcess(true);
+        getNode(1).restoreDisk(DiskImage.EMPTY);
+        getNode(1).startProcess();
+        deploys.waitUntilDeployed();
+        assertEquals(THIRD_JAR, deploys.getRunningJar());
+
+        restartWithJar(0, SECOND_JAR);
+        deploys.waitUntilDeployed();
+        assertEquals(SECOND_JAR, deploys.getRunningJar());
+    }
+
+    private SimulatedDeploys createDeploys(boolean isUpgraded) {
+        return new SimulatedDeploys(
+                cluster,
+                version -> new Catalog(application, version, FunctionMonitor.NONE),
+                isUpgraded,
+                new SplittableRandom(1));
     }
 
     private void startCluster() {

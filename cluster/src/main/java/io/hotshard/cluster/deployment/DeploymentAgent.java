@@ -152,10 +152,12 @@ public final class DeploymentAgent {
 
     /**
      * An application that the cluster has run before is a rollback only on a node whose configuration had the newest
-     * one. Any other node with it is merely behind.
+     * one. Any other node with it is merely behind. The history from an earlier release can be incomplete, so in such a
+     * cluster a node must know its previous application to detect a replacement.
      */
     private boolean isReplacement(Deployment current) throws IOException {
         return current.staged().origin() == Origin.CONFIGURATION
+                && (initialDeployment != null || previousConfiguredId != null)
                 && (current.staged().applicationId().equals(previousConfiguredId)
                         || !current.engines()
                                 .readHistory(host::readPart)

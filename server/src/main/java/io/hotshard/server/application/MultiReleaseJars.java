@@ -38,6 +38,11 @@ public final class MultiReleaseJars {
                 : jar;
     }
 
+    /** Undoes {@link #enableVersions}. */
+    public static byte[] removeMarker(byte[] jar) {
+        return hasMarker(jar) ? Arrays.copyOf(jar, jar.length - MARKER.length) : jar;
+    }
+
     /** Replaces each of entriesByName, which is the content of jar, with its latest version if jar has the marker. */
     static void selectVersions(byte[] jar, Map<String, byte[]> entriesByName) {
         if (!hasMarker(jar)) {

@@ -1,5 +1,8 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.schema.Schema;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.application.MultiReleaseJars;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.server.application.LoadedApplication;
@@ -30,10 +33,40 @@ public final class ApplicationCode {
         return new ApplicationCode(LoadedApplication.loadJar(jar, 0), jar);
     }
 
-    /** Passes the jar's parts to writer. */
+    /**
+     * Loads jarFile as an earlier release did, without the versioned classes of a multi-release jar. If that fails, no
+     * such release has run it, so it is loaded with them.
+     */
+    public static ApplicationCode loadUnmarkedFile(Path jarFile) throws IOException {
+        byte[] jar = LoadedApplication.readUnmarkedJar(jarFile);
+        try {
+            return loadJar(jar);
+        } catch (ConfigurationException e) {
+            byte[] markedJar = MultiReleaseJars.enableVersions(jar);
+            if (markedJar.length == jar.length) {
+                throw e;
+            }
+            return loadJar(markedJar);
+        }
+    }
+
+    /** Returns this application with the versioned classes of its jar. */
+    ApplicationCode enableVersions() throws IOException {
+        if (jar == null) {
+            return this;
+        }
+        byte[] markedJar = MultiReleaseJars.enableVersions(jar);
+        return markedJar.length == jar.length ? this : loadJar(markedJar);
+    }
+
+    /** Passes the jar's parts to writer. The ID omits the multi-release marker, so it changes only with the user's file. */
     public ApplicationDescriptor describeApplication(Blob.PartWriter writer) throws IOException {
-        return ApplicationDescriptor.describeApplication(
-                jar == null ? null : Blob.writeContent(jar, writer),
-                application.catalog().getSchema());
+        Schema schema = application.catalog().getSchema();
+        if (jar == null) {
+            return ApplicationDescriptor.describeApplication(null, schema);
+        }
+        Blob unmarkedJar = Blob.writeContent(MultiReleaseJars.removeMarker(jar), _ -> {});
+        return new ApplicationDescriptor(
+                ApplicationDescriptor.identifyJar(unmarkedJar), Blob.writeContent(jar, writer), schema);
     }
 }

@@ -101,22 +101,26 @@ public final class ApplicationHost implements AutoCloseable {
             throws IOException {
         nodeId = config.nodeId();
         initialCluster = cluster;
-        configuredApplication = configured.application;
-        inactiveCatalog = new Catalog(
-                configuredApplication.application(),
-                NO_VERSION,
-                configuredApplication.catalog().getMonitor());
         ApplicationDescriptor initial = InitialApplication.findDescriptor(config);
         files = ApplicationFiles.openDirectory(directory);
         peers = new ApplicationPeers(cluster, this::listPeers, ApplicationPeers.REQUEST_TIMEOUT);
         store = new ApplicationStore(files, peers);
         ApplicationDescriptor descriptor = configured.describeApplication(store::addConfiguredPart);
-        releases = new ReleaseLoader(configured, descriptor.id(), store::readPart);
         DurableState stored = store.getState();
         legacyReport = initial == null ? readLegacyReport(descriptor) : null;
         if (legacyReport != null && stored.configuredId() == null) {
-            stored = new DurableState(stored.deployment(), legacyReport.findConfiguredId());
+            stored = new DurableState(stored.deployment(), legacyReport.findConfiguredId(descriptor));
         }
+        if (stored.configuredId() != null && !stored.configuredId().equals(descriptor.id())) {
+            configured = configured.enableVersions();
+            descriptor = configured.describeApplication(store::addConfiguredPart);
+        }
+        configuredApplication = configured.application;
+        inactiveCatalog = new Catalog(
+                configuredApplication.application(),
+                NO_VERSION,
+                configuredApplication.catalog().getMonitor());
+        releases = new ReleaseLoader(configured, descriptor, store::readPart);
         agent = new DeploymentAgent(
                 new Environment(),
                 descriptor,

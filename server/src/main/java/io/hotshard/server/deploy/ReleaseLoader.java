@@ -1,5 +1,6 @@
 package io.hotshard.server.deploy;
 
+import java.util.Objects;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
@@ -22,13 +23,13 @@ final class ReleaseLoader {
     record LoadedRelease(LoadedApplication application, List<Schema> schemas) {}
 
     private final ApplicationCode configured;
-    private final String configuredId;
+    private final ApplicationDescriptor configuredDescriptor;
     private final Blob.PartReader parts;
     private final Map<Release, LoadedRelease> loadedReleases = new HashMap<>();
 
-    ReleaseLoader(ApplicationCode configured, String configuredId, Blob.PartReader parts) {
+    ReleaseLoader(ApplicationCode configured, ApplicationDescriptor configuredDescriptor, Blob.PartReader parts) {
         this.configured = configured;
-        this.configuredId = configuredId;
+        this.configuredDescriptor = configuredDescriptor;
         this.parts = parts;
     }
 
@@ -56,7 +57,7 @@ final class ReleaseLoader {
     }
 
     private LoadedApplication loadApplication(Release release) throws IOException {
-        if (release.version() == 0 && release.applicationId().equals(configuredId)) {
+        if (release.version() == 0 && release.applicationId().equals(configuredDescriptor.id()) && Objects.equals(release.jar(), configuredDescriptor.jar())) {
             return configured.application;
         }
         if (release.jar() != null) {

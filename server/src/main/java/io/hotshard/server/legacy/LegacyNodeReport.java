@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record LegacyNodeReport(
         Evidence evidence, Version configured, List<VersionHistory.Entry> history, List<Version> reopenedVersions) {
+    private static final String EARLIER_BUNDLED_ID = "bundled";
+
     /** How certain it is that configured has run, in ascending order. */
     enum Evidence {
         /** The node is new, was emptied, or has only run deployed jars. */
@@ -23,9 +25,18 @@ public record LegacyNodeReport(
         HISTORY
     }
 
-    /** Returns the ID of the jar with which the node last ran, if that is known. */
-    public @Nullable String findConfiguredId() {
+    /**
+     * Returns the ID of the application with which the node last ran, if that is known. The conversion installs this
+     * release's bundled application, so that counts as unchanged.
+     */
+    public @Nullable String findConfiguredId(ApplicationDescriptor present) {
+        if (evidence != Evidence.HISTORY) {
+            return null;
+        }
         Blob jar = configured.jar();
-        return evidence == Evidence.HISTORY && jar != null ? ApplicationDescriptor.identifyJar(jar) : null;
+        if (jar != null) {
+            return ApplicationDescriptor.identifyJar(jar);
+        }
+        return present.jar() == null ? present.id() : EARLIER_BUNDLED_ID;
     }
 }

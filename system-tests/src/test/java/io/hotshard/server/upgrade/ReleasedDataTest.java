@@ -1,5 +1,7 @@
 package io.hotshard.server.upgrade;
 
+import java.util.jar.JarFile;
+import java.nio.file.FileSystems;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -122,6 +124,38 @@ class ReleasedDataTest {
             cluster.startAllNodes();
             assertEquals(21, sendCall(getClassVersion).path("javaRelease").asInt());
             assertResponses(released.retries());
+        } finally {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void runsVersionedClassesOfReplacedJar(@TempDir Path directory, @TempDir Path jarDirectory) throws Exception {
+        Call getClassVersion = ReleasedCluster.unpackArchive("b781a51f/multi-release", jarDirectory).reads().getFirst();
+        ReleasedCluster.unpackArchive("b781a51f/replaced-jar", directory);
+        Path jarFile = directory.resolve("node-0/application.jar");
+        byte[] originalJar = Files.readAllBytes(jarFile);
+        try (var source = FileSystems.newFileSystem(jarDirectory.resolve("multi-release.jar"));
+                var target = FileSystems.newFileSystem(jarFile)) {
+            Path entry = target.getPath("META-INF/versions/21/Accounts$Versioned.class");
+            Files.createDirectories(entry.getParent());
+            Files.copy(source.getPath(entry.toString()), entry);
+            Files.writeString(target.getPath(JarFile.MANIFEST_NAME), "Multi-Release: true\n");
+        }
+        cluster = new TestCluster(directory);
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        try {
+            cluster.startAllNodes();
+            waitUntilEqual(21, () -> sendCall(getClassVersion).path("javaRelease").asInt());
+
+            // The emptied node must identify its jar as the running one, or it would ignore the rollback.
+            cluster.stopNode(0);
+            cluster.deleteData(0);
+            cluster.startAllNodes();
+            cluster.stopNode(0);
+            Files.write(jarFile, originalJar);
+            cluster.startAllNodes();
+            waitUntilEqual(8, () -> sendCall(getClassVersion).path("javaRelease").asInt());
         } finally {
             cluster.close();
         }
