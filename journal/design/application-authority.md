@@ -68,6 +68,18 @@ had not yet stood for election. It passed with a second look, and the operator n
 A trial with real processes found that a node, killed during its jar's deploy and restarted with the previous jar, saw no change and
 followed the unwanted version. It now records the new jar as soon as that is staged.
 
+## Corrections after independent testing
+
+**An outdated jar looked new.** b3c411d recorded no configured jar, so the converted history lacks those that were replaced under it. `add-node` copies
+the first jar from `node-template/`, and the new node deployed it to the whole cluster. ⚠ In a cluster of an earlier release, a node
+that does not know its previous jar now proposes nothing. New clusters keep the old rule, so that replacing their machines can still bring a new jar.
+
+**A lost deploy replaced a later one.** After `recover`, the directory takes the highest revision from the nodes' caches. A node that returned with two lost
+deploys thus replaced a later, incompatible one. ⚠ Deploys are now refused, like `isolate`, until all caches are read. That alone failed: a node that was removed
+and then returned still won, and left the cluster without an application, since nobody fetches a jar from a removed node. ⚠ So the end of the recovery raises the
+revision to the directory's version. Ignoring the records of removed nodes would not cover the copies that a starting node asks its initial peers for.
+Raising the revision without the refusal would let a later jar run on a surviving shard that the lost one has written.
+
 ## Later work
 
 A rollback needs one more `Release` in the record; `listBlobs` then keeps its jar. Paused functions can be a field that changes like

@@ -6,8 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.controller.DeploymentPolicy;
+import io.hotshard.cluster.deployment.ApplicationHistory;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -76,6 +81,34 @@ final class DirectoryRecoveryTest {
     }
 
     @Test
+    void stagesNoReleaseAfterRecoveryUntilAllNodesHaveReported() throws IOException {
+        Release lostRelease = createRelease(1, new SimulatedJar("a", 0));
+        Deployment initial = loseDeployInRecovery(lostRelease);
+
+        String refusal = storeDeployment(initial.stageRelease(createRelease(1, new SimulatedJar("b", 0))));
+        assertTrue(refusal.contains("nodes " + ADDED_NODE_IDS), refusal);
+
+        startAddedNodes();
+        test.recoverUntilSettled();
+        assertEquals(lostRelease, getDeployment().engines());
+        assertEquals("", storeDeployment(getDeployment().stageRelease(createRelease(2, new SimulatedJar("a", 1)))));
+    }
+
+    @Test
+    void ignoresLostDeployOfRemovedNodes() throws IOException {
+        Deployment initial = loseDeployInRecovery(createRelease(1, new SimulatedJar("a", 0)));
+        for (int nodeId : ADDED_NODE_IDS) {
+            assertEquals("", test.runCommand(new Command.RemoveNode(nodeId)));
+            test.waitUntil(() -> test.getState().findNode(nodeId).isRemoved());
+        }
+
+        startAddedNodes();
+        test.cluster.runFor(60_000);
+
+        assertEquals(initial.engines(), getDeployment().engines());
+    }
+
+    @Test
     void replacesVersionThatOnlyClientsHave() {
         List<DiskImage> backup = test.copyDisks();
         isolatePartition(0);
@@ -84,6 +117,37 @@ final class DirectoryRecoveryTest {
         IntStream.range(0, backup.size()).forEach(nodeId -> test.restoreNode(nodeId, backup.get(nodeId)));
 
         assertEquals(1, test.incrementCounter(0, 0));
+    }
+
+    /** Leaves lostRelease only in the caches of the stopped added nodes, and returns the directory's deployment. */
+    private Deployment loseDeployInRecovery(Release lostRelease) throws IOException {
+        addReservedNodes();
+        List<DiskImage> backup = test.copyDisks();
+        Deployment initial = Deployment.createRunning(1, createRelease(0, SimulatedJar.INITIAL), null);
+        assertEquals("", storeDeployment(initial));
+        assertEquals("", storeDeployment(initial.stageRelease(lostRelease)));
+        test.waitUntil(() -> getDeployment().frontEnds().equals(lostRelease));
+        test.cluster.runFor(1000);
+
+        restoreInitialNodes(backup);
+        List.of(0, 3, 4).forEach(nodeId -> test.restoreNode(nodeId, DiskImage.EMPTY));
+        test.cluster.runFor(1000);
+        test.cluster.getShard(DirectoryShard.SHARD_ID).forceRecovery();
+        assertEquals("", storeDeployment(initial));
+        return initial;
+    }
+
+    private static Release createRelease(long version, SimulatedJar jar) throws IOException {
+        return ApplicationHistory.EMPTY.createRelease(
+                version, jar.describeApplication(_ -> {}), Release.Origin.COMMAND, _ -> {});
+    }
+
+    private String storeDeployment(Deployment deployment) {
+        return test.runCommand(DeploymentPolicy.createCommand(deployment));
+    }
+
+    private Deployment getDeployment() {
+        return Deployment.findInState(test.getState());
     }
 
     private void addReservedNodes() {

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.controller;
 
+import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -26,7 +27,7 @@ final class Commands {
             case Command.RemoveNode(int nodeId) -> removeNode(plan, nodeId);
             case Command.Isolate(String partition) -> isolatePartition(view, plan, partition);
             case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
-            case Command.PutSetting setting -> putSetting(plan, setting);
+            case Command.PutSetting setting -> putSetting(view, plan, setting);
             case Command.AddShard shard -> addShard(view, plan, shard);
         }
     }
@@ -83,8 +84,7 @@ final class Commands {
             throw new IllegalArgumentException(
                     MAX_ISOLATION_COUNT + " partitions are isolated; end an isolation first");
         } else if (view.isRecovering()) {
-            throw new IllegalArgumentException("the recovered directory has yet to read the cached state of nodes "
-                    + view.findUnresponsiveNodeIds(plan.getState()) + "; start, replace or remove them first");
+            throw createRecoveryRefusal(view, plan);
         } else if (owner.dedicated() && owner.isolation() == null) {
             // The partition's return is refused or unfinished. If a running move completes, the shard fetches it again.
             plan.putShard(owner.withIsolation(isolation));
@@ -119,7 +119,7 @@ final class Commands {
         plan.putShard(shard.withReplicas(selector.createInitialVoters(nodeIds)));
     }
 
-    private static void putSetting(Plan plan, Command.PutSetting command) {
+    private static void putSetting(ClusterView view, Plan plan, Command.PutSetting command) {
         SettingRecord current = plan.getState().findSetting(command.name());
         long version = current == null ? 0 : current.version();
         boolean repeated = current != null && Arrays.equals(current.value(), command.value());
@@ -129,7 +129,19 @@ final class Commands {
             throw new IllegalArgumentException("setting " + command.name() + " has version=" + version
                     + ", not expectedVersion=" + command.expectedVersion());
         }
+        // A node's cache can hold a lost deploy, which would replace this one without a check of their schemas.
+        boolean changesDeployment = !repeated
+                && command.name().equals(Deployment.SETTING_NAME)
+                && Deployment.findInState(plan.getState()) != null;
+        if (changesDeployment && view.isRecovering()) {
+            throw createRecoveryRefusal(view, plan);
+        }
         plan.putSetting(command.name(), command.value());
+    }
+
+    private static IllegalArgumentException createRecoveryRefusal(ClusterView view, Plan plan) {
+        return new IllegalArgumentException("the recovered directory has yet to read the cached state of nodes "
+                + view.findUnresponsiveNodeIds(plan.getState()) + "; start, replace or remove them first");
     }
 
     private static void endIsolation(ClusterView view, Plan plan, String partition) {

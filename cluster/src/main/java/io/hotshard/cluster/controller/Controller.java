@@ -227,6 +227,7 @@ public final class Controller {
                 && view.isVersionKnown(plan.getState().getVersion());
         if (finished) {
             plan.advanceVersion();
+            DeploymentPolicy.supersedeLostRevisions(plan);
         }
         return finished;
     }

@@ -17,6 +17,19 @@ public final class DeploymentPolicy implements Policy {
                 Deployment.SETTING_NAME, Documents.encodeJson(deployment), deployment.revision() - 1);
     }
 
+    /**
+     * Raises the revision to the directory's version, which exceeds every revision that a recovery has lost. A removed
+     * node that returns with a lost deploy then cannot replace the application.
+     */
+    static void supersedeLostRevisions(Plan plan) {
+        Deployment deployment = Deployment.findInState(plan.getState());
+        if (deployment != null) {
+            Deployment next = deployment.raiseRevision(plan.getState().getVersion());
+            plan.putSetting(
+                    new SettingRecord(Deployment.SETTING_NAME, next.revision(), Documents.encodeJson(next), false));
+        }
+    }
+
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         SettingRecord setting = plan.getState().findSetting(Deployment.SETTING_NAME);

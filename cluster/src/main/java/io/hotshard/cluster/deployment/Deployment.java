@@ -120,6 +120,11 @@ public record Deployment(
         return new Deployment(formatVersion, revision + 1, staged, engines, frontEnds, newLegacyVersions);
     }
 
+    public Deployment raiseRevision(long minRevision) {
+        return new Deployment(
+                formatVersion, Math.max(revision + 1, minRevision), staged, engines, frontEnds, legacyVersions);
+    }
+
     private static boolean isOrdered(Release older, Release newer) {
         return older.version() < newer.version() || older.equals(newer);
     }

@@ -144,7 +144,8 @@ public final class ApplicationArchive {
                         keepsApplication ? running.origin() : Origin.COMMAND,
                         nodes::uploadPart);
         Blob legacyVersions = LegacyVersions.writeVersions(contents.legacyVersions(), nodes::uploadPart);
-        boolean isInstalled = keepsApplication && Objects.equals(release.jar(), running.jar())
+        boolean isInstalled = keepsApplication
+                && Objects.equals(release.jar(), running.jar())
                 && deployment.staged().version() == 0
                 && release.history().equals(running.history())
                 && Objects.equals(legacyVersions, deployment.legacyVersions());

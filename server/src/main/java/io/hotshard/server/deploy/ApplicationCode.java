@@ -1,11 +1,11 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.schema.Schema;
-import io.hotshard.server.config.ConfigurationException;
-import io.hotshard.server.application.MultiReleaseJars;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.application.MultiReleaseJars;
+import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.hotshard.server.deploy;
 
-import java.util.Objects;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the code of the deployment's releases. One thread at a time makes all calls. */
@@ -57,7 +57,9 @@ final class ReleaseLoader {
     }
 
     private LoadedApplication loadApplication(Release release) throws IOException {
-        if (release.version() == 0 && release.applicationId().equals(configuredDescriptor.id()) && Objects.equals(release.jar(), configuredDescriptor.jar())) {
+        if (release.version() == 0
+                && release.applicationId().equals(configuredDescriptor.id())
+                && Objects.equals(release.jar(), configuredDescriptor.jar())) {
             return configured.application;
         }
         if (release.jar() != null) {

@@ -1,7 +1,5 @@
 package io.hotshard.server.upgrade;
 
-import java.util.jar.JarFile;
-import java.nio.file.FileSystems;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -20,6 +18,7 @@ import io.hotshard.server.config.Transport;
 import io.hotshard.server.deploy.LegacyBoundProbe;
 import io.hotshard.server.upgrade.ReleasedCluster.Call;
 import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,7 +131,9 @@ class ReleasedDataTest {
 
     @Test
     void runsVersionedClassesOfReplacedJar(@TempDir Path directory, @TempDir Path jarDirectory) throws Exception {
-        Call getClassVersion = ReleasedCluster.unpackArchive("b781a51f/multi-release", jarDirectory).reads().getFirst();
+        Call getClassVersion = ReleasedCluster.unpackArchive("b781a51f/multi-release", jarDirectory)
+                .reads()
+                .getFirst();
         ReleasedCluster.unpackArchive("b781a51f/replaced-jar", directory);
         Path jarFile = directory.resolve("node-0/application.jar");
         byte[] originalJar = Files.readAllBytes(jarFile);
@@ -146,7 +148,8 @@ class ReleasedDataTest {
         http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
         try {
             cluster.startAllNodes();
-            waitUntilEqual(21, () -> sendCall(getClassVersion).path("javaRelease").asInt());
+            waitUntilEqual(
+                    21, () -> sendCall(getClassVersion).path("javaRelease").asInt());
 
             // The emptied node must identify its jar as the running one, or it would ignore the rollback.
             cluster.stopNode(0);
@@ -155,7 +158,8 @@ class ReleasedDataTest {
             cluster.stopNode(0);
             Files.write(jarFile, originalJar);
             cluster.startAllNodes();
-            waitUntilEqual(8, () -> sendCall(getClassVersion).path("javaRelease").asInt());
+            waitUntilEqual(
+                    8, () -> sendCall(getClassVersion).path("javaRelease").asInt());
         } finally {
             cluster.close();
         }
