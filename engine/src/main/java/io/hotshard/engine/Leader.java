@@ -60,6 +60,9 @@ final class Leader {
 
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
+    /** About how many buffers and caches {@link #trimBuffersIfIdle} limits. */
+    private static final int TRIMMED_BUFFER_COUNT = 10;
+
     private final int shardId;
     private final Clock clock;
     private final Replica replica;
@@ -83,6 +86,9 @@ final class Leader {
     private final CallHandler<ClientConnection> callHandler = this::startCall;
     private final SliceTimer sliceTimer = new SliceTimer();
     private long catalogVersion;
+    /** The number of the open batch at the last timer. */
+    private long timerBatchNumber;
+
     private long nextTimerNs;
     private boolean hasCurrentTime;
 
@@ -288,6 +294,7 @@ final class Leader {
             continueWitnessCheck(nowNs);
             loans.runTimers();
             links.runTimers(linkUser, nowNs);
+            trimBuffersIfIdle();
         }
         if (canExecute && getNextMoveStepNs() <= nowNs) {
             executor.flushWrites();
@@ -321,6 +328,19 @@ final class Leader {
             histories.logDependencies();
             pipeline.closeBatch(nowNs);
         }
+    }
+
+    /**
+     * Fits what large calls have left in buffers and caches into the heap that is reserved for this leader's batches, if it
+     * has closed none since the last timer. A busy leader keeps its buffers, so that it does not allocate them again.
+     */
+    private void trimBuffersIfIdle() {
+        if (timerBatchNumber == pipeline.getOpenBatchNumber() && pipeline.isIdle()) {
+            int maxBytes = Math.clamp(pipeline.getReservedHeapBytes() / TRIMMED_BUFFER_COUNT, 1024, Integer.MAX_VALUE);
+            pipeline.trimBuffers(maxBytes);
+            executor.trimBuffers(maxBytes);
+        }
+        timerBatchNumber = pipeline.getOpenBatchNumber();
     }
 
     /** Sends what replication has committed since {@link #runSlice}. Returns when the next slice is due. */

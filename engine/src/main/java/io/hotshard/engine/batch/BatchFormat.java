@@ -95,11 +95,16 @@ public final class BatchFormat implements EffectSink {
         writeEffect(scratchEffect.setValue(RESULT, offset, length), result);
     }
 
+    /** Requires that the batch is empty or taken, and that maxBytes exceeds MIN_FREE_BYTES. */
+    void trimBuffer(int maxBytes) {
+        writer.clearAndTrim(maxBytes);
+        writer.writeByte(VERSION);
+    }
+
     /** Returns the batch and starts an empty one. */
     public byte[] takeBatch() {
         byte[] batch = writer.toByteArray();
-        writer.clearAndTrim(MAX_SPARE_BYTES);
-        writer.writeByte(VERSION);
+        trimBuffer(MAX_SPARE_BYTES);
         currentPartitionHash = 0;
         previousPartitionHash = 0;
         lastRequestIdHigh = 0;

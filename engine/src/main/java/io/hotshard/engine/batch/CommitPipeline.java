@@ -50,6 +50,11 @@ public final class CommitPipeline {
             undoLog = new UndoLog(rows);
             replies = new ReplyBuffer(shardId);
         }
+
+        void trimBuffers(int maxBytes) {
+            replies.trimBuffer(maxBytes);
+            undoLog.trimBuffer(maxBytes);
+        }
     }
 
     private final int shardId;
@@ -161,6 +166,24 @@ public final class CommitPipeline {
 
     public boolean isOpenBatchEmpty() {
         return effects.isEmpty() && openBatch.replies.isEmpty() && openBatch.actions.isEmpty();
+    }
+
+    public boolean isIdle() {
+        return batchesInFlight.isEmpty() && isOpenBatchEmpty();
+    }
+
+    public long getReservedHeapBytes() {
+        return heap.getReservedBytes();
+    }
+
+    /** Keeps at most maxBytes for each of effects, replies and undo logs. Requires {@link #isIdle}. */
+    public void trimBuffers(int maxBytes) {
+        int maxBatchBytes = maxBytes / (spareBatches.size() + 2);
+        effects.trimBuffers(maxBytes, maxBatchBytes);
+        openBatch.trimBuffers(maxBatchBytes);
+        for (Batch batch : spareBatches) {
+            batch.trimBuffers(maxBatchBytes);
+        }
     }
 
     public boolean isOpenBatchFull() {

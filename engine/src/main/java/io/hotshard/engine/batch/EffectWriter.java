@@ -164,6 +164,12 @@ public final class EffectWriter implements EffectSink {
         return undoLog;
     }
 
+    /** Requires {@link #isEmpty}. */
+    void trimBuffers(int maxBatchBytes, int maxUndoBytes) {
+        batch.trimBuffer(maxBatchBytes);
+        undoLog.trimBuffer(maxUndoBytes);
+    }
+
     /** Returns the open batch's effects and starts the next batch. */
     byte[] takeBatch() {
         hotPuts.clear();

@@ -120,4 +120,9 @@ public final class ReplyBuffer {
         replyCount = 0;
         replies.clearAndTrim(MAX_RETAINED_BYTES);
     }
+
+    /** Requires {@link #isEmpty}. */
+    void trimBuffer(int maxBytes) {
+        replies.clearAndTrim(maxBytes);
+    }
 }

@@ -136,6 +136,11 @@ final class UndoLog {
         return keys;
     }
 
+    /** Requires that the log has no rows. */
+    void trimBuffer(int maxBytes) {
+        writer.clearAndTrim(maxBytes);
+    }
+
     private void clear() {
         batch = null;
         rowCount = 0;

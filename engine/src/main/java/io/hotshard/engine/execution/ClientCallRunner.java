@@ -116,6 +116,10 @@ final class ClientCallRunner {
         return true;
     }
 
+    void trimBuffer(int maxBytes) {
+        result.clearAndTrim(maxBytes);
+    }
+
     /** With a logRefusal, only an execution that shrinks the rows commits. */
     private void finishExecution(ClientCall call, Status status, @Nullable String logRefusal) {
         if (transaction.getLendableAccesses().hasMissingRows()) {

@@ -106,6 +106,10 @@ final class DueCallExecutor {
         endCall(call);
     }
 
+    void trimBuffer(int maxBytes) {
+        result.clearAndTrim(maxBytes);
+    }
+
     /** No client's timeout ends a call whose keys change in each execution, and it would keep its other rows for ever. */
     private void parkCall(DueCall call) {
         if (++call.discardedExecutionCount <= MAX_DISCARDED_EXECUTION_COUNT) {

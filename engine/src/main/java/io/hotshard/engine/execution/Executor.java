@@ -51,6 +51,7 @@ public final class Executor {
     private final ParkedCalls parkedCalls;
     private final StarvingCalls starvingCalls;
     private final RowCache rowCache;
+    private final Transaction transaction;
     private final CallIntake intake;
     private final CallAdmission admission;
     private final ClientCallRunner clientCalls;
@@ -87,7 +88,7 @@ public final class Executor {
         PartitionLock lock = new PartitionLock();
         this.parkedCalls = new ParkedCalls(loans, context.heap(), lock);
         this.rowCache = new RowCache(pipeline.getEffects());
-        Transaction transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
+        this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
         this.starvingCalls =
                 new StarvingCalls(context.clock(), runner, transaction, metadata, loans, parkedCalls, lock);
         WriteApplier writeApplier = new WriteApplier(
@@ -142,6 +143,16 @@ public final class Executor {
     public void endSlice() {
         runner.clearOverrun();
         intake.endSlice();
+    }
+
+    /** Drops each buffer and cache that holds more than maxBytes. No function may be running. */
+    public void trimBuffers(int maxBytes) {
+        rowCache.trimCache(maxBytes);
+        transaction.trimBuffers(maxBytes);
+        clientCalls.trimBuffer(maxBytes);
+        dueCalls.trimBuffer(maxBytes);
+        exports.trimBuffer(maxBytes);
+        scheduler.trimBuffer(maxBytes);
     }
 
     /** Until this call, the store and the open batch can lack the latest values of hot and borrowed rows. */

@@ -118,6 +118,10 @@ final class ExportExecutor {
         }
     }
 
+    void trimBuffer(int maxBytes) {
+        result.clearAndTrim(maxBytes);
+    }
+
     private void refuseOverdueCall(ExportCall call) {
         refuseCall(call, "the page timed out in the shard's queue");
     }

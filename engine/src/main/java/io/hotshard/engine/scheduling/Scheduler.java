@@ -116,6 +116,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         return key;
     }
 
+    public void trimBuffer(int maxBytes) {
+        scratch.clearAndTrim(maxBytes);
+    }
+
     /**
      * The shard ID fills a call ID from the top, so that it stays unique when the call moves to another shard, and leaves
      * the most bits for the counter. The sign bit separates it from the IDs of the first release.

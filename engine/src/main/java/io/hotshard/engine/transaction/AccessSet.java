@@ -28,6 +28,8 @@ final class AccessSet {
     private static final int MAX_SPARE_ACCESSES = 4096;
     private static final int MAX_SPARE_VALUE_BYTES = 1024 * 1024;
 
+    private static final int ACCESS_BYTES = 96;
+
     /** A step for each comparison would give a large sort the lower CPU limit of a runaway loop. */
     private static final int COMPARISONS_PER_STEP = 64;
 
@@ -54,9 +56,18 @@ final class AccessSet {
     private @Nullable Map<IndexKey, RowAccess> accessesByKey;
 
     void clear() {
-        values.clearAndTrim(MAX_SPARE_VALUE_BYTES);
-        if (accesses.length > MAX_SPARE_ACCESSES) {
-            accesses = Arrays.copyOf(accesses, MAX_SPARE_ACCESSES);
+        clearAndTrim(MAX_SPARE_VALUE_BYTES, MAX_SPARE_ACCESSES);
+    }
+
+    /** Empties the set, and keeps about maxBytes for values and elements. No function may be running. */
+    void trimBuffers(int maxBytes) {
+        clearAndTrim(maxBytes / 2, Math.max(MAX_UNINDEXED_ACCESSES, maxBytes / 2 / ACCESS_BYTES));
+    }
+
+    private void clearAndTrim(int maxValueBytes, int maxAccessCount) {
+        values.clearAndTrim(maxValueBytes);
+        if (accesses.length > maxAccessCount) {
+            accesses = Arrays.copyOf(accesses, maxAccessCount);
         }
         accessCount = 0;
         writeCount = 0;

@@ -34,6 +34,8 @@ public final class RowCache {
     private static final int MAX_ENTRIES = SLOT_COUNT / 2;
 
     private static final int MAX_CACHED_BYTES = 2 * 1024 * 1024;
+    /** An entry and the header of its record. */
+    private static final int ENTRY_OVERHEAD_BYTES = 96;
     /** Bounds what a flush adds to the open batch. */
     private static final int MAX_DIRTY_BYTES = 256 * 1024;
 
@@ -261,6 +263,13 @@ public final class RowCache {
 
     boolean isFull() {
         return entryCount == MAX_ENTRIES || cachedBytes >= MAX_CACHED_BYTES;
+    }
+
+    /** Drops all rows if they take more than maxBytes and none is dirty. No function may be running. */
+    public void trimCache(int maxBytes) {
+        if (cachedBytes + entryCount * ENTRY_OVERHEAD_BYTES > maxBytes && dirtyEntries.isEmpty()) {
+            clear();
+        }
     }
 
     /** Flushes, and then drops all rows. No function may be running. */

@@ -113,6 +113,11 @@ public final class Transaction extends AbstractTransactionContext {
         return accessSet;
     }
 
+    /** Forgets the last execution, and keeps about maxBytes for the accesses of the next one. */
+    public void trimBuffers(int maxBytes) {
+        accessSet.trimBuffers(maxBytes);
+    }
+
     @Override
     protected <R extends Record> @Nullable R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
         if (table.isLendable()) {
