@@ -32,6 +32,9 @@ final class SimulatedShard {
     private final Map<Long, EarlyGrantStatus> earlyGrantsByTerm = new HashMap<>();
     private final Map<ReplicaHost, Integer> openCountsAtDamage = new LinkedHashMap<>();
     private final Map<ReplicaHost, Integer> openCountsAtVerification = new HashMap<>();
+    /** The same for the replicas that were verified in the term of a leader that had passed its witness check. */
+    private final Map<ReplicaHost, Integer> openCountsAtService = new HashMap<>();
+
     private final List<SimulatedNode> nodes;
     private ShardRecord record;
     private List<ReplicaHost> hosts;
@@ -131,10 +134,17 @@ final class SimulatedShard {
     }
 
     void sampleVerifiedReplicas() {
+        List<Long> servingTerms = collectStatuses().stream()
+                .filter(status -> status.serving() && !status.history().witnesses().suspended())
+                .map(status -> status.replica().term())
+                .toList();
         for (ReplicaHost host : hosts) {
             ShardStatus status = host.findStatus();
             if (status != null && status.replica().verified()) {
                 openCountsAtVerification.put(host, host.getOpenCount());
+                if (servingTerms.contains(status.replica().term())) {
+                    openCountsAtService.put(host, host.getOpenCount());
+                }
             }
         }
     }
@@ -148,9 +158,7 @@ final class SimulatedShard {
                 .filter(this::hasLostDisk)
                 .toList();
         List<RecoveryStep> steps = createDestroyedNodesPlan().listSteps(nodeIds);
-        if (!steps.isEmpty() && findLeader() == null) {
-            checkRecoveryIsNeeded();
-        }
+        steps.forEach(this::checkStepIsNeeded);
         steps.forEach(this::runRecoveryStep);
     }
 
@@ -176,14 +184,15 @@ final class SimulatedShard {
     }
 
     /** Checks against the simulator's own record of restarts, so that the operator hides no lost verification. */
-    private void checkRecoveryIsNeeded() {
+    private void checkStepIsNeeded(RecoveryStep step) {
+        Map<ReplicaHost, Integer> openCounts = step.action() == RecoveryStep.Action.WAIVE_WITNESSES ? openCountsAtService : openCountsAtVerification;
         List<Integer> uninterruptedNodeIds = hosts.stream()
                 .filter(host -> host.findStatus() != null && host != duplicatedHost)
-                .filter(host -> Objects.equals(openCountsAtVerification.get(host), host.getOpenCount()))
+                .filter(host -> Objects.equals(openCounts.get(host), host.getOpenCount()))
                 .map(host -> host.getNode().getNodeId())
                 .toList();
         if (isMajority(uninterruptedNodeIds)) {
-            throw new AssertionError("the shard needs an operator, although nodeIds=" + uninterruptedNodeIds
+            throw new AssertionError("the shard needs an operator for " + step + ", although nodeIds=" + uninterruptedNodeIds
                     + " have not restarted since they were verified:" + describeReplicas());
         }
     }
