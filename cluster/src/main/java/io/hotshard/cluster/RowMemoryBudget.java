@@ -31,7 +31,7 @@ public final class RowMemoryBudget {
         usedBytes.addAndGet(deltaBytes);
     }
 
-    long getSpareBytes() {
+    public long getSpareBytes() {
         return limitBytes - usedBytes.get();
     }
 

@@ -93,7 +93,7 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
 
     /** Simulated sockets have no buffers. */
     @Override
-    public MemoryBudget createMemoryBudget(int replicaCount) {
+    public MemoryBudget createMemoryBudget(int replicaCount, long dataBytes) {
         return new MemoryBudget(node.getHeapBudget(), 0);
     }
 

@@ -19,8 +19,8 @@ public interface NodePlatform {
     /** Returns a generator that differs between calls and processes. shardId can be Frames.NO_SHARD. Any thread. */
     RandomGenerator createRandom(int shardId);
 
-    /** Returns the limits for a node with replicaCount replicas. Throws if the process has too little memory. */
-    MemoryBudget createMemoryBudget(int replicaCount);
+    /** See {@link MemoryBudget#deriveBudget}. Throws if the process has too little memory. */
+    MemoryBudget createMemoryBudget(int replicaCount, long dataBytes);
 
     /** Returns the agent's disk, whose callbacks run as tasks of the agent. */
     Disk getAgentDisk();

@@ -64,14 +64,17 @@ public final class NodeRuntime implements NodeHost {
                 transport, platform.getAgentDisk(), platform.getClock(), platform.createRandom(Frames.NO_SHARD));
         agent = new NodeAgent(options.nodeId(), options.initialState(), options.controlOptions(), environment, this);
         state = agent.getState();
-        memoryBudget = platform.createMemoryBudget(
-                state.getShardsOnNode(options.nodeId()).size() + SPARE_REPLICA_COUNT);
+        int replicaCount = state.getShardsOnNode(options.nodeId()).size() + SPARE_REPLICA_COUNT;
+        // A limit can be Long.MAX_VALUE, at which the cast saturates.
+        double dataBytes = (double) options.controlOptions().rowMemoryBytes()
+                + (double) options.shardOptions().resultMemoryBytes() * replicaCount;
+        memoryBudget = platform.createMemoryBudget(replicaCount, (long) dataBytes);
         router = new FrameRouter(
-                options.nodeId(), memoryBudget.heap(), this::receiveControlFrame, transport::handleMalformedFrame);
+                options.nodeId(), memoryBudget.getHeap(), this::receiveControlFrame, transport::handleMalformedFrame);
         dispatcher = new FrameDispatcher(
                 options.nodeId(),
                 options.relayFramesPerSecond(),
-                memoryBudget.heap(),
+                memoryBudget.getHeap(),
                 transport,
                 router,
                 this::getCatalog,
@@ -121,6 +124,7 @@ public final class NodeRuntime implements NodeHost {
 
     /** Returns the monotonic time by which to call it again. The agent's thread. */
     public long pollAgent() {
+        memoryBudget.setUnusedRowBytes(rowBudget.getSpareBytes());
         hotPartitions = agent.getHotPartitions();
         return agent.poll();
     }
@@ -277,7 +281,7 @@ public final class NodeRuntime implements NodeHost {
                 platform.getClock(),
                 platform.createRandom(shardId),
                 diskBudget,
-                memoryBudget.heap(),
+                memoryBudget.getHeap(),
                 platform.findDecoderThread());
     }
 

@@ -15,13 +15,13 @@ final class MemoryBudgetTest {
     private static final long GIB = 1 << 30;
 
     @ParameterizedTest(name = "heapMib={0}, oldGenerationMib={1}, replicaCount={2}")
-    @CsvSource({"998,768,6", "998,768,300", "486,256,6", "4070,3840,6", "256,256,3"})
-    void fitsAllHeapPoolsInOldGeneration(long heapMib, long oldGenerationMib, int replicaCount) {
+    @CsvSource({"998,768,6,12", "998,768,150,187", "998,768,300,300", "998,768,503,503", "486,256,6,12", "4070,3840,6,12", "256,256,3,6"})
+    void fitsAllHeapPoolsInOldGeneration(long heapMib, long oldGenerationMib, int replicaCount, long replicaMib) {
         MemorySizes sizes = new MemorySizes(heapMib * MIB, oldGenerationMib * MIB, GIB, 8 * GIB);
 
-        long poolBytes = sumHeapPools(MemoryBudget.deriveBudget(sizes, replicaCount));
+        long poolBytes = sumHeapPools(MemoryBudget.deriveBudget(sizes, replicaCount, 0));
 
-        long expectedMib = Math.min(oldGenerationMib, heapMib * 3 / 4) - 48 - 2L * replicaCount;
+        long expectedMib = Math.min(oldGenerationMib, heapMib * 3 / 4) - 48 - replicaMib;
         assertEquals((double) expectedMib, (double) poolBytes / MIB, 1);
     }
 
@@ -29,7 +29,7 @@ final class MemoryBudgetTest {
     @CsvSource({"1000000,8192,400", "1000000,2048,256", "400,8192,236", "1000000,256,64"})
     void derivesSocketPoolsFromDirectMemoryAndMachine(long directMib, long machineMib, double expectedMib) {
         MemoryBudget budget =
-                MemoryBudget.deriveBudget(new MemorySizes(GIB, GIB, directMib * MIB, machineMib * MIB), 6);
+                MemoryBudget.deriveBudget(new MemorySizes(GIB, GIB, directMib * MIB, machineMib * MIB), 6, 0);
 
         long poolBytes = Arrays.stream(SocketPool.values())
                 .mapToLong(budget::getLimitBytes)
@@ -42,11 +42,11 @@ final class MemoryBudgetTest {
     void namesEachPartOfHeapThatIsTooSmall() {
         MemorySizes sizes = new MemorySizes(GIB, 768 * MIB, GIB, 8 * GIB);
 
-        var error = assertThrows(IllegalArgumentException.class, () -> MemoryBudget.deriveBudget(sizes, 400));
+        var error = assertThrows(IllegalArgumentException.class, () -> MemoryBudget.deriveBudget(sizes, 800, 0));
 
         assertEquals(
                 "the heap is too small: heapBytes=1073741824 is less than the sum of collectorBytes=268435456,"
-                        + " processBytes=50331648, poolBytes=67108800 and replicaBytes=838860800 for replicaCount=400;"
+                        + " processBytes=50331648, poolBytes=67108800 and replicaBytes=838860800 for replicaCount=800;"
                         + " raise -Xmx in HOTSHARD_SERVER_OPTS",
                 error.getMessage());
     }
@@ -55,7 +55,7 @@ final class MemoryBudgetTest {
     void refusesDirectMemoryThatIsTooSmall() {
         MemorySizes sizes = new MemorySizes(GIB, GIB, 128 * MIB, 8 * GIB);
 
-        var error = assertThrows(IllegalArgumentException.class, () -> MemoryBudget.deriveBudget(sizes, 6));
+        var error = assertThrows(IllegalArgumentException.class, () -> MemoryBudget.deriveBudget(sizes, 6, 0));
 
         assertTrue(error.getMessage().contains("directBytes=134217728 is less than the sum of"), error.getMessage());
     }

@@ -18,8 +18,8 @@ final class HttpMemory {
     private final long maxRequestBytes;
 
     HttpMemory(MemoryBudget budget) {
-        this.requests = budget.heap().openAccount(HeapPool.HTTP_REQUESTS);
-        this.responses = new UnsentByteLimit(budget.getLimitBytes(SocketPool.HTTP_RESPONSES));
+        this.requests = budget.getHeap().openAccount(HeapPool.HTTP_REQUESTS);
+        this.responses = new UnsentByteLimit(() -> budget.getLimitBytes(SocketPool.HTTP_RESPONSES));
         this.maxRequestBytes = budget.getLimitBytes(HeapPool.HTTP_REQUESTS);
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.server.net;
 
+import java.util.function.LongSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,13 +18,13 @@ public final class PartialFrameLimit {
     /** The connection limit bounds the sum of such frames. */
     private static final int MAX_UNCHARGED_BYTES = 4 * 1024;
 
-    private final long limitBytes;
+    private final LongSupplier limitBytes;
     /** In the order of their last reads. */
     private final SequencedMap<Channel, Integer> byteCountsByChannel = new LinkedHashMap<>();
 
     private long usedBytes;
 
-    public PartialFrameLimit(long limitBytes) {
+    public PartialFrameLimit(LongSupplier limitBytes) {
         this.limitBytes = limitBytes;
     }
 
@@ -55,7 +56,7 @@ public final class PartialFrameLimit {
         if (byteCount > 0) {
             byteCountsByChannel.put(channel, byteCount);
         }
-        while (usedBytes > limitBytes) {
+        while (usedBytes > limitBytes.getAsLong()) {
             Map.Entry<Channel, Integer> oldest = byteCountsByChannel.pollFirstEntry();
             usedBytes -= oldest.getValue();
             var _ = oldest.getKey().close();

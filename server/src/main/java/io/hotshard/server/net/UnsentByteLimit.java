@@ -1,5 +1,6 @@
 package io.hotshard.server.net;
 
+import java.util.function.LongSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -15,15 +16,15 @@ public final class UnsentByteLimit {
     /** The kernel accepts more bytes only once a third of its buffer is free, so a slow reader can miss a few checks. */
     private static final int MAX_STALLED_CHECK_COUNT = 4;
 
-    private final long limitBytes;
+    private final LongSupplier limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    public UnsentByteLimit(long limitBytes) {
+    public UnsentByteLimit(LongSupplier limitBytes) {
         this.limitBytes = limitBytes;
     }
 
     public boolean isExceeded() {
-        return usedBytes.get() >= limitBytes;
+        return usedBytes.get() >= limitBytes.getAsLong();
     }
 
     /** The account releases its bytes when channel closes. */
@@ -64,7 +65,7 @@ public final class UnsentByteLimit {
          * capacity for other connections, and large results leave capacity for small ones.
          */
         public boolean canHoldLargeResult() {
-            return !closed && usedBytes.get() < limitBytes / 4 * (unsentBytes > 0 ? 2 : 3);
+            return !closed && usedBytes.get() < limitBytes.getAsLong() / 4 * (unsentBytes > 0 ? 2 : 3);
         }
 
         /** Charges deltaBytes, also above the limit, or releases them if negative. */
@@ -99,7 +100,7 @@ public final class UnsentByteLimit {
         private void closeIfStalled(WritePosition previousPosition, int previousCheckCount) {
             WritePosition position = getWritePosition();
             int stalledCheckCount = position.equals(previousPosition) ? previousCheckCount + 1 : 0;
-            if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && usedBytes.get() >= limitBytes / 2) {
+            if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && usedBytes.get() >= limitBytes.getAsLong() / 2) {
                 // The pipeline's close would wait for TLS to send close_notify behind the unsent bytes.
                 channel.unsafe().close(channel.voidPromise());
             } else {

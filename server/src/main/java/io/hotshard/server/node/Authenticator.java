@@ -47,9 +47,9 @@ final class Authenticator {
         this.directoryPublisher = platform.getDirectoryPublisher();
         this.peers = platform.getPeers();
         MemoryBudget budget = platform.getRuntime().getMemoryBudget();
-        this.partialFrameLimit = new PartialFrameLimit(budget.getLimitBytes(SocketPool.PARTIAL_FRAMES));
+        this.partialFrameLimit = new PartialFrameLimit(() -> budget.getLimitBytes(SocketPool.PARTIAL_FRAMES));
         // An unsent frame is on the heap until its socket's loop copies it to direct memory.
-        this.unsentByteLimit = new UnsentByteLimit(Math.min(
+        this.unsentByteLimit = new UnsentByteLimit(() -> Math.min(
                 budget.getLimitBytes(HeapPool.CLIENT_REPLIES), budget.getLimitBytes(SocketPool.CLIENT_REPLIES)));
         this.clientLimit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
     }

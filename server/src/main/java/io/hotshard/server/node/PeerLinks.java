@@ -72,7 +72,7 @@ final class PeerLinks implements NodeTransport {
     void attachDispatcher(FrameDispatcher dispatcher, MemoryBudget budget) {
         attachment = new Attachment(
                 dispatcher,
-                new PeerSendLimit(budget.getLimitBytes(SocketPool.PEER_SENDS)),
+                new PeerSendLimit(() -> budget.getLimitBytes(SocketPool.PEER_SENDS)),
                 budget.getLimitBytes(HeapPool.OUTGOING_PEER_FRAMES));
     }
 

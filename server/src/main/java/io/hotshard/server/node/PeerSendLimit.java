@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import java.util.function.LongSupplier;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,17 +14,13 @@ final class PeerSendLimit {
 
     private static final long MIN_THRESHOLD_BYTES = 1 << 20;
 
-    private final long maxTotalBytes;
-
-    /** A peer's threshold is the unused part of this, but at least MIN_THRESHOLD_BYTES. */
-    private final long sharedBytes;
+    private final LongSupplier maxTotalBytes;
 
     private final AtomicLong totalBytes = new AtomicLong();
 
     /** The total can exceed maxTotalBytes by one frame, and by RESERVED_BYTES for each peer. */
-    PeerSendLimit(long maxTotalBytes) {
+    PeerSendLimit(LongSupplier maxTotalBytes) {
         this.maxTotalBytes = maxTotalBytes;
-        this.sharedBytes = maxTotalBytes / 4 * 3;
     }
 
     Account openAccount() {
@@ -39,8 +36,11 @@ final class PeerSendLimit {
         boolean canHoldFrame(int frameBytes) {
             long peerBytes = unsentBytes.get();
             long nodeBytes = totalBytes.get();
+            long limitBytes = maxTotalBytes.getAsLong();
+            // A peer's threshold is the unused part of this, but at least MIN_THRESHOLD_BYTES.
+            long sharedBytes = limitBytes / 4 * 3;
             return peerBytes + frameBytes <= RESERVED_BYTES
-                    || (nodeBytes < maxTotalBytes
+                    || (nodeBytes < limitBytes
                             && peerBytes < Math.max(sharedBytes - nodeBytes, MIN_THRESHOLD_BYTES));
         }
 

@@ -130,9 +130,9 @@ final class ServerPlatform implements NodePlatform {
     }
 
     @Override
-    public MemoryBudget createMemoryBudget(int replicaCount) {
+    public MemoryBudget createMemoryBudget(int replicaCount, long dataBytes) {
         try {
-            return MemoryBudget.deriveBudget(JvmMemory.readSizes(), replicaCount);
+            return MemoryBudget.deriveBudget(JvmMemory.readSizes(), replicaCount, dataBytes);
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException(String.valueOf(e.getMessage()));
         }

@@ -1,7 +1,12 @@
 package io.hotshard.server.config;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.node.MemoryBudget;
+import io.hotshard.cluster.node.MemorySizes;
+import io.hotshard.cluster.node.SocketPool;
+import java.util.Arrays;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,5 +46,24 @@ class SettingTest {
                 + FULL_JVM_BYTES;
 
         assertTrue(totalBytes <= machineBytes, "totalBytes=" + totalBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {8, 10, 12, 16, 256})
+    void fitsSocketBuffersBesideRowsOfAnySize(double memoryGib) {
+        long machineBytes = (long) (memoryGib * GIB);
+        long dataBytes = Setting.computeRowMemoryBytes(machineBytes) + 4 * Setting.computeResultMemoryBytes(machineBytes);
+        MemoryBudget budget = MemoryBudget.deriveBudget(new MemorySizes(1 << 30, 768 << 20, 1L << 40, machineBytes), 4, dataBytes);
+
+        for (long unusedRowBytes = 0; unusedRowBytes <= 400 << 20; unusedRowBytes += 50 << 20) {
+            budget.setUnusedRowBytes(unusedRowBytes);
+            long offHeapBytes = dataBytes - unusedRowBytes + sumSocketPools(budget) + (MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT << 20);
+            assertTrue(offHeapBytes + FULL_JVM_BYTES <= machineBytes, "offHeapBytes=" + offHeapBytes + ", unusedRowBytes=" + unusedRowBytes);
+        }
+        assertEquals(sumSocketPools(MemoryBudget.createDefault()), sumSocketPools(budget));
+    }
+
+    private static long sumSocketPools(MemoryBudget budget) {
+        return Arrays.stream(SocketPool.values()).mapToLong(budget::getLimitBytes).sum();
     }
 }

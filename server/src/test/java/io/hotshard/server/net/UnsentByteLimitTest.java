@@ -15,7 +15,7 @@ final class UnsentByteLimitTest {
     @ParameterizedTest(name = "writeBytes={0}, bytesPerSecond={1}")
     @CsvSource({"1000,0,false", "1000,1,true", "499,0,true"})
     void closesOnlyStalledConnectionAboveHalfOfLimit(int writeBytes, int bytesPerSecond, boolean expectedOpen) {
-        UnsentByteLimit limit = new UnsentByteLimit(LIMIT_BYTES);
+        UnsentByteLimit limit = new UnsentByteLimit(() -> LIMIT_BYTES);
         EmbeddedChannel channel = new EmbeddedChannel() {
             @Override
             protected void doWrite(ChannelOutboundBuffer buffer) {}

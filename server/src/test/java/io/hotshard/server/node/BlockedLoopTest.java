@@ -37,12 +37,12 @@ final class BlockedLoopTest {
     private final NodeLoops loops = new NodeLoops("test", 1);
     private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
     private final MemoryBudget budget = MemoryBudget.createDefault();
-    private final FrameRouter router = new FrameRouter(0, budget.heap(), (_, _, _) -> {}, (_, _) -> {});
+    private final FrameRouter router = new FrameRouter(0, budget.getHeap(), (_, _, _) -> {}, (_, _) -> {});
     private final PeerLinks peers = new PeerLinks("test", createConfig(), null, loops, new InjectedFaults());
     private final FrameDispatcher dispatcher = new FrameDispatcher(
             0,
             RelayRouter.DEFAULT_FRAMES_PER_SECOND,
-            budget.heap(),
+            budget.getHeap(),
             peers,
             router,
             () -> null,

@@ -50,7 +50,7 @@ final class IdlePeerConnectionTest {
                     loop,
                     dialer,
                     createInactiveDispatcher(),
-                    new PeerSendLimit(PeerSendLimitTest.MAX_TOTAL_BYTES),
+                    new PeerSendLimit(() -> PeerSendLimitTest.MAX_TOTAL_BYTES),
                     new InjectedFaults(),
                     CHECK_INTERVAL_MS,
                     NOPLogger.NOP_LOGGER);

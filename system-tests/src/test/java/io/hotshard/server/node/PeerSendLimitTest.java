@@ -14,7 +14,7 @@ final class PeerSendLimitTest {
 
     static final long MAX_TOTAL_BYTES = 128 * MIB;
 
-    private final PeerSendLimit limit = new PeerSendLimit(MAX_TOTAL_BYTES);
+    private final PeerSendLimit limit = new PeerSendLimit(() -> MAX_TOTAL_BYTES);
 
     @ParameterizedTest(name = "frameBytes={0}")
     @ValueSource(ints = {1024, MIB, Frames.MAX_NODE_FRAME_BYTES})

@@ -35,7 +35,7 @@ final class UnsentPeerFramesTest {
             PeerDialer dialer = new PeerDialer(config, null, loop, new LocalProcess(config), InetAddress::getAllByName);
             dialer.stopDialing();
             FrameDispatcher dispatcher = IdlePeerConnectionTest.createInactiveDispatcher();
-            PeerSendLimit sendLimit = new PeerSendLimit(PeerSendLimitTest.MAX_TOTAL_BYTES);
+            PeerSendLimit sendLimit = new PeerSendLimit(() -> PeerSendLimitTest.MAX_TOTAL_BYTES);
             List<Connection> connections = new ArrayList<>();
             List<PeerLink> links = new ArrayList<>();
             for (int peerNodeId = 1; peerNodeId <= PEER_COUNT; peerNodeId++) {
