@@ -23,6 +23,17 @@ generation, and a function's 128 MiB in the young one. The live heap of one node
 So the process gets 48 MiB, and each replica 2 MiB: a leader took 2.3 MB, and usually a third of the replicas lead. The count is that of the
 cached directory at the start, plus two. The default heap leaves 689 MiB for four replicas.
 
+That refused nodes with over 330 replicas, which b781a51f ran, and a node can reach that count through repairs and then fail to restart. 500 idle
+leaders take 198 MB. So the replicas now get 2 MiB each only up to a quarter of the old generation, and at least 1 MiB each.
+
+**Buffers of idle leaders.** Each leader kept the arrays of its largest calls, and up to 2 MiB of cached rows, outside every pool. One caller
+[filled the heap](../measurements/memory-limits.md) of a node with 300 leaders. Lower constants would make a hot shard allocate for each batch. Instead, a leader
+that has closed no batch between two timers, 10 ms apart, trims them to about its reserved part of the pool of batches, which it does not use then.
+
+**The machine.** With 8 GiB, full rows, a full heap and full socket buffers exceeded the memory by 0.4 GiB. A lower default of `rowMemoryBytes` would
+stop the writes of full nodes at an upgrade, and leave no room for a repair at the target's size. Constant pools that fit would have 38 MiB on
+every such node. So the socket pools get what the other limits leave, at least 32 MiB, plus the unused row memory. The agent's poll updates that.
+
 **Pools.** The peaks are from a temporarily instrumented build: `churn --fault kill --queue 40000` on three nodes with four loops each.
 
 | MiB | Before | Now | Peak |
@@ -58,9 +69,8 @@ Two runs that killed the leader shed 104,047 and 227,354 calls. The reports name
 **Not covered.**
 
 - Each account can exceed its part by one unit of work. For a move, that is a chunk of up to 16 MiB.
-- An application's static data and expanded jar, the spare buffers that the largest calls leave, and the warm-up's scratch nodes use the collector's reserve.
+- An application's static data and expanded jar, the spare buffers of leaders that are never idle, and the warm-up's scratch nodes use the collector's reserve.
 - Up to 1 MiB for each peer that is being dialed is on the heap, but charged to the socket pool. The partial frames of peers are not charged.
-- The sum for the machine is not checked. With 8 GiB, full rows, a full heap and full socket buffers exceed it by about 0.4 GiB. A lower default of
-  `rowMemoryBytes` would stop the writes of full nodes at an upgrade, and leave no room for a repair at the target's size.
+- The least socket pools and the 64 HTTP bodies exceed what the other limits leave if the kernel reports less than 8 GiB: by 63 MiB with 7.6 GiB, and by at most 80.
 
 **Changed tests.** The server's `HandOffLimitTest` is now `BlockedLoopTest`, and allows the pool plus one frame per replica instead of 256 MiB.

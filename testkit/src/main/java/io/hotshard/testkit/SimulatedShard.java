@@ -135,7 +135,8 @@ final class SimulatedShard {
 
     void sampleVerifiedReplicas() {
         List<Long> servingTerms = collectStatuses().stream()
-                .filter(status -> status.serving() && !status.history().witnesses().suspended())
+                .filter(status ->
+                        status.serving() && !status.history().witnesses().suspended())
                 .map(status -> status.replica().term())
                 .toList();
         for (ReplicaHost host : hosts) {
@@ -185,15 +186,16 @@ final class SimulatedShard {
 
     /** Checks against the simulator's own record of restarts, so that the operator hides no lost verification. */
     private void checkStepIsNeeded(RecoveryStep step) {
-        Map<ReplicaHost, Integer> openCounts = step.action() == RecoveryStep.Action.WAIVE_WITNESSES ? openCountsAtService : openCountsAtVerification;
+        Map<ReplicaHost, Integer> openCounts =
+                step.action() == RecoveryStep.Action.WAIVE_WITNESSES ? openCountsAtService : openCountsAtVerification;
         List<Integer> uninterruptedNodeIds = hosts.stream()
                 .filter(host -> host.findStatus() != null && host != duplicatedHost)
                 .filter(host -> Objects.equals(openCounts.get(host), host.getOpenCount()))
                 .map(host -> host.getNode().getNodeId())
                 .toList();
         if (isMajority(uninterruptedNodeIds)) {
-            throw new AssertionError("the shard needs an operator for " + step + ", although nodeIds=" + uninterruptedNodeIds
-                    + " have not restarted since they were verified:" + describeReplicas());
+            throw new AssertionError("the shard needs an operator for " + step + ", although nodeIds="
+                    + uninterruptedNodeIds + " have not restarted since they were verified:" + describeReplicas());
         }
     }
 

@@ -51,7 +51,14 @@ final class IdleLeaderMemoryTest {
     private final SimulatedCluster cluster = new SimulatedCluster(
             1,
             new Version(List.of(DOCUMENTS), List.of(READ, WRITE)),
-            new ClusterOptions(1, SHARD_COUNT, 1, 1, 1, 1, ClusterOptions.createUnreplicated(1).shardOptions())
+            new ClusterOptions(
+                            1,
+                            SHARD_COUNT,
+                            1,
+                            1,
+                            1,
+                            1,
+                            ClusterOptions.createUnreplicated(1).shardOptions())
                     .withHeapBytes(HEAP_BYTES));
 
     @ParameterizedTest(name = "rowCount={0}, resultBytes={1}")
@@ -68,7 +75,8 @@ final class IdleLeaderMemoryTest {
     private long measureLiveBytesAfterCalls(int rowCount, int resultBytes) {
         for (long ownerId = 0; ownerId < 3 * SHARD_COUNT; ownerId++) {
             Result<Reply> result = cluster.getRequests()
-                    .executeRequest(rowCount == 0 ? READ : WRITE, new Request(ownerId, rowCount, resultBytes)).requireResult();
+                    .executeRequest(rowCount == 0 ? READ : WRITE, new Request(ownerId, rowCount, resultBytes))
+                    .requireResult();
             assertEquals(resultBytes, result.getValue().content().length);
         }
         cluster.runFor(1000);

@@ -24,6 +24,9 @@ final class SystemClockKeyTest {
     /** The ratio of the call counts differs by about two percentage points between seeds, so the counts are summed. */
     private static final int SEED_COUNT = 10;
 
+    /** The sum must not hide a seed that is far below the others. */
+    private static final double MIN_SEED_RATIO = 0.72;
+
     private boolean selectsPartition;
 
     private final TransactionFunction<Command, Counts> appendWithClockKey = CounterApplication.defineFunction(
@@ -66,9 +69,14 @@ final class SystemClockKeyTest {
                 long homeId = findPartitionId(Scenario.HOME);
                 Command arguments =
                         new Command(homeId, List.of(new CounterId(homeId, 0)), "", findPartitionId(Scenario.OWNER));
-                baselineCallCount += countSequentialCalls(arguments);
+                int seedBaselineCount = countSequentialCalls(arguments);
                 scheduleRemoteCalls(arguments, remoteCallIntervalMs);
-                callCount += countSequentialCalls(arguments);
+                int seedCallCount = countSequentialCalls(arguments);
+                assertTrue(
+                        seedCallCount > seedBaselineCount * MIN_SEED_RATIO,
+                        "seed=" + seed + ", callCount=" + seedCallCount + ", baselineCallCount=" + seedBaselineCount);
+                baselineCallCount += seedBaselineCount;
+                callCount += seedCallCount;
             }
         }
 

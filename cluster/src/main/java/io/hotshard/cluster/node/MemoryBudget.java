@@ -102,7 +102,10 @@ public final class MemoryBudget {
     private static HeapBudget deriveHeapBudget(MemorySizes sizes, int replicaCount) {
         long heapBytes = sizes.heapBytes();
         long collectorBytes = Math.max(heapBytes / SLACK_DIVISOR, heapBytes - sizes.oldGenerationBytes());
-        long replicaBytes = Math.clamp((heapBytes - collectorBytes) / 4, replicaCount * MIN_REPLICA_HEAP_BYTES, replicaCount * MAX_REPLICA_HEAP_BYTES);
+        long replicaBytes = Math.clamp(
+                (heapBytes - collectorBytes) / 4,
+                replicaCount * MIN_REPLICA_HEAP_BYTES,
+                replicaCount * MAX_REPLICA_HEAP_BYTES);
         long reservedBytes = collectorBytes + PROCESS_HEAP_BYTES + replicaBytes;
         HeapBudget budget = new HeapBudget(Math.max(MIN_POOLS_BYTES, heapBytes - reservedBytes));
         long poolBytes = Arrays.stream(HeapPool.values())

@@ -15,7 +15,15 @@ final class MemoryBudgetTest {
     private static final long GIB = 1 << 30;
 
     @ParameterizedTest(name = "heapMib={0}, oldGenerationMib={1}, replicaCount={2}")
-    @CsvSource({"998,768,6,12", "998,768,150,187", "998,768,300,300", "998,768,503,503", "486,256,6,12", "4070,3840,6,12", "256,256,3,6"})
+    @CsvSource({
+        "998,768,6,12",
+        "998,768,150,187",
+        "998,768,300,300",
+        "998,768,503,503",
+        "486,256,6,12",
+        "4070,3840,6,12",
+        "256,256,3,6"
+    })
     void fitsAllHeapPoolsInOldGeneration(long heapMib, long oldGenerationMib, int replicaCount, long replicaMib) {
         MemorySizes sizes = new MemorySizes(heapMib * MIB, oldGenerationMib * MIB, GIB, 8 * GIB);
 

@@ -153,6 +153,7 @@ public final class Executor {
         dueCalls.trimBuffer(maxBytes);
         exports.trimBuffer(maxBytes);
         scheduler.trimBuffer(maxBytes);
+        requests.trimBuffer(maxBytes);
     }
 
     /** Until this call, the store and the open batch can lack the latest values of hot and borrowed rows. */

@@ -157,6 +157,10 @@ public final class Requests {
         return diskLookups.hasCompletions() ? finishDiskLookup() : finishLegacyLookup();
     }
 
+    public void trimBuffer(int maxBytes) {
+        storedResult.clearAndTrim(maxBytes);
+    }
+
     private @Nullable ClientCall finishDiskLookup() {
         DiskLookups.Completion lookup = diskLookups.takeCompletion();
         if (lookup.storedResult().length == 0) {

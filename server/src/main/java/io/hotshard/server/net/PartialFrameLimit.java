@@ -1,6 +1,5 @@
 package io.hotshard.server.net;
 
-import java.util.function.LongSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes of the incomplete frames of one port's clients. Above the limit, it closes the connections that have

@@ -1,11 +1,11 @@
 package io.hotshard.server.net;
 
-import java.util.function.LongSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes that wait for the sockets of one port's clients. From half of the limit on, it refuses large results,

@@ -1,7 +1,7 @@
 package io.hotshard.server.node;
 
-import java.util.function.LongSupplier;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the frames that wait for the connections of all peers. A peer's threshold falls as the total rises, so slow
@@ -40,8 +40,7 @@ final class PeerSendLimit {
             // A peer's threshold is the unused part of this, but at least MIN_THRESHOLD_BYTES.
             long sharedBytes = limitBytes / 4 * 3;
             return peerBytes + frameBytes <= RESERVED_BYTES
-                    || (nodeBytes < limitBytes
-                            && peerBytes < Math.max(sharedBytes - nodeBytes, MIN_THRESHOLD_BYTES));
+                    || (nodeBytes < limitBytes && peerBytes < Math.max(sharedBytes - nodeBytes, MIN_THRESHOLD_BYTES));
         }
 
         /** Charges deltaBytes, or releases them if negative. */

@@ -52,18 +52,27 @@ class SettingTest {
     @ValueSource(doubles = {8, 10, 12, 16, 256})
     void fitsSocketBuffersBesideRowsOfAnySize(double memoryGib) {
         long machineBytes = (long) (memoryGib * GIB);
-        long dataBytes = Setting.computeRowMemoryBytes(machineBytes) + 4 * Setting.computeResultMemoryBytes(machineBytes);
-        MemoryBudget budget = MemoryBudget.deriveBudget(new MemorySizes(1 << 30, 768 << 20, 1L << 40, machineBytes), 4, dataBytes);
+        long dataBytes =
+                Setting.computeRowMemoryBytes(machineBytes) + 4 * Setting.computeResultMemoryBytes(machineBytes);
+        MemoryBudget budget =
+                MemoryBudget.deriveBudget(new MemorySizes(1 << 30, 768 << 20, 1L << 40, machineBytes), 4, dataBytes);
 
         for (long unusedRowBytes = 0; unusedRowBytes <= 400 << 20; unusedRowBytes += 50 << 20) {
             budget.setUnusedRowBytes(unusedRowBytes);
-            long offHeapBytes = dataBytes - unusedRowBytes + sumSocketPools(budget) + (MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT << 20);
-            assertTrue(offHeapBytes + FULL_JVM_BYTES <= machineBytes, "offHeapBytes=" + offHeapBytes + ", unusedRowBytes=" + unusedRowBytes);
+            long offHeapBytes = dataBytes
+                    - unusedRowBytes
+                    + sumSocketPools(budget)
+                    + (MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT << 20);
+            assertTrue(
+                    offHeapBytes + FULL_JVM_BYTES <= machineBytes,
+                    "offHeapBytes=" + offHeapBytes + ", unusedRowBytes=" + unusedRowBytes);
         }
         assertEquals(sumSocketPools(MemoryBudget.createDefault()), sumSocketPools(budget));
     }
 
     private static long sumSocketPools(MemoryBudget budget) {
-        return Arrays.stream(SocketPool.values()).mapToLong(budget::getLimitBytes).sum();
+        return Arrays.stream(SocketPool.values())
+                .mapToLong(budget::getLimitBytes)
+                .sum();
     }
 }
