@@ -39,7 +39,7 @@ The directory's `Deployment` names the application in all three cases. `cluster/
 ## Released clusters
 
 No node of an upgraded cluster runs anything until the directory has stored a converted deployment. Its voters each propose one
-(`DeploymentConverter`), from the files of all nodes that answer. These must be a majority of the voters, or all nodes if none has any record.
+(`DeploymentConverter`), from the files of all nodes that answer. These must be a majority of the voters, or all nodes if none has a history.
 
 The first idea, the most recently used jar, is wrong: every node dated its own jar whenever it received an announcement, so the replaced
 jar is often the newest. The converter takes the jar that conflicts with no stored schema, is still configured, lacks nothing that
@@ -73,6 +73,10 @@ followed the unwanted version. It now records the new jar as soon as that is sta
 **An outdated jar looked new.** b3c411d recorded no configured jar, so the converted history lacks those that were replaced under it. `add-node` copies
 the first jar from `node-template/`, and the new node deployed it to the whole cluster. ⚠ In a cluster of an earlier release, a node
 that does not know its previous jar now proposes nothing. New clusters keep the old rule, so that replacing their machines can still bring a new jar.
+
+**A majority did not know all versions of b3c411d.** That release announced nothing, so one node can hold the only copy of a deployed jar. If the cluster
+resumed without that node, retries of that jar's writes executed again in another home, also after the node had returned. The test of this case
+had been deleted with the gossip. The conversion now waits for all active nodes unless one reports a history. Adding a late node's versions afterwards would leave the time before its start unprotected.
 
 **A lost deploy replaced a later one.** After `recover`, the directory takes the highest revision from the nodes' caches. A node that returned with two lost
 deploys thus replaced a later, incompatible one. ⚠ Deploys are now refused, like `isolate`, until all caches are read. That alone failed: a node that was removed

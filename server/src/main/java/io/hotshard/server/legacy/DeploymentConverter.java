@@ -57,7 +57,7 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
         requireReports(
                 state,
                 reportsByNodeId.keySet(),
-                evidence == Evidence.NONE && legacy.engines().jar() == null);
+                evidence != Evidence.HISTORY && (legacy.engines().jar() == null || legacy.retainedVersions() == null));
         List<Version> configuredVersions = reports.stream()
                 .filter(report -> report.evidence() == evidence)
                 .map(LegacyNodeReport::configured)
@@ -89,8 +89,8 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
     }
 
     /**
-     * Every node announced a replaced jar to all others, so a majority of the directory's voters, which the commit needs
-     * too, is enough. If none of them knows what has run, any other node can be the one that does.
+     * From layout 2 on, every node announced its versions to all others, so a majority of the directory's voters, which
+     * the commit needs too, is enough. If none of them has a history, any other node can be the only one that knows a version.
      */
     private static void requireReports(ClusterState state, Set<Integer> reportingNodeIds, boolean requiresAllNodes)
             throws IOException {

@@ -110,6 +110,28 @@ final class DeploymentConverterTest {
     }
 
     @Test
+    void retainsVersionOfFirstReleaseThatOnlyTheLastNodeHasStored() throws Exception {
+        Version configured = storeVersion(CounterJar.BASE);
+        Version deployed =
+                new Version(storeVersion(CounterJar.BASE.addFunction("old", "")).jar(), null);
+        reportsByNodeId.put(0, new LegacyNodeReport(Evidence.DATA, configured, List.of(), List.of()));
+        reportsByNodeId.put(1, reportsByNodeId.get(0));
+
+        assertEquals(
+                "the upgrade waits for nodes [2] to report their application",
+                assertThrows(IOException.class, this::convertSetting).getMessage());
+
+        reportsByNodeId.put(
+                2,
+                new LegacyNodeReport(
+                        Evidence.DATA,
+                        configured,
+                        List.of(new VersionHistory.Entry(deployed, 0, Long.MAX_VALUE)),
+                        List.of()));
+        assertTrue(readLegacyVersions(convertSetting()).contains(createOpenVersion(deployed)));
+    }
+
+    @Test
     void prefersJarOfNodeWithDataOfFirstRelease() throws Exception {
         for (int nodeId = 0; nodeId < 3; nodeId++) {
             CounterJar jar = nodeId == 2 ? CounterJar.BASE : CounterJar.BASE.addFunction("added", "");
