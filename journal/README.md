@@ -81,6 +81,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The cost of many owners](measurements/owner-fanout.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Figures of the release b3c411d](measurements/release-b3c411d.md)
+- [Independent tests of cancellations and request identity](measurements/request-tests.md)
 - [Runs on rented machines](measurements/scale-runs.md)
 - [The on-sale on eight two-core servers](measurements/small-cluster.md)
 - [The slow seconds of `churn`](measurements/tail-latency.md)

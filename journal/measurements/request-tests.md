@@ -1,0 +1,44 @@
+# Independent tests of cancellations and request identity
+
+All runs used real processes. Each write of the test application counts its executions under a unique tag.
+
+## Finds
+
+Each repeated twice, passed without its trigger, and passes with the fix.
+
+| Find | Cause | Test |
+|---|---|---|
+| A retry executed twice after a deploy, and an executed request was reported as cancelled | `HomeInference` ignored exception handlers, and methods that an enum constant overrides | `HomeInferenceTest` |
+| 5 and 6 of 12 writes with a computed home executed after their cancellation got `REQUEST_EXPIRED` | The home's floor lagged after an outage of 25 s, and the record's shard answered alone | `HomeRecordExpiryTest` |
+| A retry of a request of b781a51f got a conflict, after its ID was used for another partition | A new result suppressed the legacy lookup | `LegacyLookupScenarioTest` |
+| A transfer that a1e7bf5d stored at its recipient, with clocks 600 s ahead, got `INVALID_REQUEST_ID` | The check of future IDs preceded the lookup. The first fix gave `OVERLOADED`, because the lookup's own calls failed that check too. | `LegacyLookupScenarioTest` |
+
+### The expiry of home records
+
+Once a record has expired, its shard no longer knows the home.
+
+| Option | Verdict |
+|---|---|
+| Store the expiry in the home that the running version computes | Wrong after a deploy that changes the home, which is within the fault model |
+| Answer `REQUEST_EXPIRED` only when every shard's floor has passed | Independent of clocks, but needs all shards, and an idle shard's floor can lag for a whole retention after a restart |
+| The home executes nothing that is about to expire by its own time, and redirects it to the record | Chosen |
+
+The margin is 60 s, or a sixteenth of the retention. Two cases with a majority of wrong clocks remain as known issues, both shown only in the
+simulator. This fix causes the second: a home whose time is a whole retention ahead executes no write with a computed home.
+
+## Runs without a find
+
+| Run | Counts |
+|---|---|
+| Concurrent calls and cancellations through Java, HTTP and an nginx that repeats after 150 ms, with keys from transaction IDs and from hot counters. Deploys changed homes, appended arguments, removed functions, and added refusing or looping code. Each run's backup was restored and checked. | 2 runs on 4 nodes: 116,900 requests, 526,290 attempts, 41 kills, pauses and partitions, 25 deploys, 16 moves |
+| Results of three jars of a1e7bf5d and of b781a51f, after the upgrade, deploys, a move, a restart, and restores of old and new backups | 2 runs of 8 stages, up to 120 requests |
+| An upgrade that also replaces the configured jar, after which each node is emptied | 20 requests |
+| TypeScript: `Buffer` views, one shared `AbortSignal`, concurrent cancellations | 2,000 requests, 325 cancelled |
+
+An HTTP retry with the values from before a Java client's constructor got a conflict while the running version lacked the function or refused
+the arguments. The manual says so.
+
+## Changed tests
+
+- The `plan.json` of b3c411d had been edited to remove `homeAtRecipient`, which hid that released plans no longer opened. It is restored.
+- `LegacyLookupScenarioTest.comparesNoNewResultThroughLegacyVersions` expects the same conflict, now after a lookup.
