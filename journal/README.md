@@ -34,6 +34,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A hold ends in one transaction](design/hold-expiry.md)
 - [Batches over HTTP](design/http-batches.md)
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
+- [Loans of intervals, and the order of transaction IDs](design/interval-loans.md)
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [Loans](design/loans.md)
@@ -71,6 +72,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [The load generator and the audit](measurements/benchmark.md)
 - [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
+- [Independent fault tests of deploys and upgrades](measurements/deploy-and-upgrade-faults.md)
+- [An independent check of witnesses, client positions and ID epochs](measurements/disaster-check.md)
 - [Overload, and a failover with a backlog](measurements/failover.md)
 - [The first runs on 240 to 1,000 machines](measurements/first-large-runs.md)
 - [The cost of a function](measurements/function-cost.md)
@@ -78,6 +81,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Links and relays in a large cluster](measurements/large-clusters.md)
 - [Where a paid order's time goes](measurements/latency.md)
 - [The slow seconds of a long run](measurements/long-runs.md)
+- [An independent test of the memory budget](measurements/memory-limits.md)
 - [The cost of many owners](measurements/owner-fanout.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Figures of the release b3c411d](measurements/release-b3c411d.md)
