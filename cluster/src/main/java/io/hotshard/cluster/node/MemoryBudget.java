@@ -102,8 +102,9 @@ public final class MemoryBudget {
     private static HeapBudget deriveHeapBudget(MemorySizes sizes, int replicaCount) {
         long heapBytes = sizes.heapBytes();
         long collectorBytes = Math.max(heapBytes / SLACK_DIVISOR, heapBytes - sizes.oldGenerationBytes());
+        long usableBytes = heapBytes - collectorBytes;
         long replicaBytes = Math.clamp(
-                (heapBytes - collectorBytes) / 4,
+                Math.min(usableBytes / 4, usableBytes - PROCESS_HEAP_BYTES - MIN_POOLS_BYTES),
                 replicaCount * MIN_REPLICA_HEAP_BYTES,
                 replicaCount * MAX_REPLICA_HEAP_BYTES);
         long reservedBytes = collectorBytes + PROCESS_HEAP_BYTES + replicaBytes;
