@@ -22,7 +22,8 @@ final class MemoryBudgetTest {
         "998,768,503,503",
         "486,256,6,12",
         "4070,3840,6,12",
-        "256,256,3,6", "188,144,15,29"
+        "256,256,3,6",
+        "188,144,15,29"
     })
     void fitsAllHeapPoolsInOldGeneration(long heapMib, long oldGenerationMib, int replicaCount, long replicaMib) {
         MemorySizes sizes = new MemorySizes(heapMib * MIB, oldGenerationMib * MIB, GIB, 8 * GIB);
