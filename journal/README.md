@@ -52,6 +52,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Replication: Raft when directories and processes can come back](design/replication.md)
 - [Outcomes of refusals, and the cancellation of requests](design/request-cancellation.md)
 - [Request identity from bytes](design/request-identity.md)
+- [The expiry of home records](design/home-record-expiry.md)
 - [Request results](design/request-results.md)
 - [The row store](design/row-store.md)
 - [One command for a run on many machines](design/scenarios.md)

@@ -13,18 +13,7 @@ Each repeated twice, passed without its trigger, and passes with the fix.
 | A retry of a request of b781a51f got a conflict, after its ID was used for another partition | A new result suppressed the legacy lookup | `LegacyLookupScenarioTest` |
 | A transfer that a1e7bf5d stored at its recipient, with clocks 600 s ahead, got `INVALID_REQUEST_ID` | The check of future IDs preceded the lookup. The first fix gave `OVERLOADED`, because the lookup's own calls failed that check too. | `LegacyLookupScenarioTest` |
 
-### The expiry of home records
-
-Once a record has expired, its shard no longer knows the home.
-
-| Option | Verdict |
-|---|---|
-| Store the expiry in the home that the running version computes | Wrong after a deploy that changes the home, which is within the fault model |
-| Answer `REQUEST_EXPIRED` only when every shard's floor has passed | Independent of clocks, but needs all shards, and an idle shard's floor can lag for a whole retention after a restart |
-| The home executes nothing that is about to expire by its own time, and redirects it to the record | Chosen |
-
-The margin is 60 s, or a sixteenth of the retention. Two cases with a majority of wrong clocks remain as known issues, both shown only in the
-simulator. This fix causes the second: a home whose time is a whole retention ahead executes no write with a computed home.
+The second find led to [a new design](../design/home-record-expiry.md).
 
 ## Runs without a find
 

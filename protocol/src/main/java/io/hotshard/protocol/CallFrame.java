@@ -53,6 +53,13 @@ public final class CallFrame {
     /** Replaces the function ID of a call that has {@link CallFlags}. Its arguments then end with flags:1 functionId:4. */
     private static final int FLAGGED_FUNCTION_ID = 3;
 
+    /**
+     * Names no function, and its arguments are ignored. Its request ID has expired in its record partition. The shard commits
+     * that expiry for the consecutive partitions that it serves from the call's on, and redirects the call to the next one. The
+     * owner of the last partition answers REQUEST_EXPIRED, since the request can then execute nowhere.
+     */
+    public static final int CONFIRM_EXPIRY_FUNCTION_ID = 4;
+
     private static final int SUFFIX_BYTES = 1 + Integer.BYTES;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);

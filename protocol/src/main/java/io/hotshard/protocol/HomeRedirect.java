@@ -17,7 +17,9 @@ public record HomeRedirect(Target target, long partitionHash) {
         /** The home that the arguments declare, or that the running version computes for a read. */
         HOME,
         RECORD_PARTITION,
-        RECORDED_HOME
+        RECORDED_HOME,
+        /** The first partition that has yet to get {@link CallFrame#CONFIRM_EXPIRY_FUNCTION_ID}. */
+        UNCONFIRMED_RANGE
     }
 
     /** Returns the hash of the partition that stores a request's home record. It is a storage format. */

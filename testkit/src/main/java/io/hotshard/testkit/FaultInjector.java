@@ -19,6 +19,7 @@ final class FaultInjector {
     private static final int MAX_FAULT_DURATION_MS = 2000;
     private static final int MAX_FULL_DISK_SPARE_BYTES = 48 * 1024;
     private static final long MAX_LARGE_CLOCK_JUMP_MS = 48 * 3_600_000L;
+    static final long MAX_CLOCK_OFFSET_MS = 5000;
     static final long MAX_SMALL_CLOCK_JUMP_MS = 1000;
 
     private final SimulatedCluster cluster;
@@ -63,6 +64,15 @@ final class FaultInjector {
                 scheduleNextFault();
             }
         });
+    }
+
+    /** Gives each node's wall clock its own error, until the faults end or that clock jumps. */
+    void offsetAllClocks() {
+        faultCount++;
+        for (SimulatedNode node : cluster.getNodes()) {
+            node.setWallOffsetMs(random.nextLong(-MAX_CLOCK_OFFSET_MS, MAX_CLOCK_OFFSET_MS));
+            pendingRepairs.add(() -> node.setWallOffsetMs(0));
+        }
     }
 
     /** Ends all faults, and injects no more. */

@@ -39,6 +39,7 @@ public final class Requests {
     private final EventQueue events;
     private final List<SimulatedClient> clients;
     private final RandomGenerator random;
+    private final long resultRetentionMs;
 
     /** If set, the first client makes no writes, so a stale leader that only it reaches has no write to wait for. */
     private final boolean firstClientReadOnly;
@@ -48,7 +49,8 @@ public final class Requests {
     private int pendingCallCount;
     private int resultCount;
 
-    Requests(EventQueue events, List<SimulatedClient> clients, RandomGenerator random) {
+    Requests(EventQueue events, List<SimulatedClient> clients, RandomGenerator random, long resultRetentionMs) {
+        this.resultRetentionMs = resultRetentionMs;
         this.events = events;
         this.clients = clients;
         this.random = random;
@@ -62,17 +64,30 @@ public final class Requests {
      */
     public <A extends Record, V extends Record> void submitRequest(
             TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
-        startRequest(new Request<>(function, arguments, listener));
+        startRequest(new Request<>(function, arguments, listener, false));
     }
 
     /** Does the same, and cancels some writes at any stage. listener gets a cancellation's outcome only if it is an answer. */
     public <A extends Record, V extends Record> void submitCancellableRequest(
             TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
-        Request<A, V> request = new Request<>(function, arguments, listener);
+        Request<A, V> request = new Request<>(function, arguments, listener, false);
         startRequest(request);
         if (!function.isReadOnly() && random.nextInt(WRITES_PER_CANCELLATION) == 0) {
             request.scheduleCancellation(random.nextBoolean() ? 0 : events.drawDurationNs(1, MAX_DUPLICATE_DELAY_MS));
         }
+    }
+
+    /** Does the same for a write whose ID expires soon, and always cancels it. {@link #retryAnsweredWrites} omits it. */
+    <A extends Record, V extends Record> void submitExpiringRequest(
+            TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
+        Request<A, V> request = new Request<>(function, arguments, listener, true);
+        startRequest(request);
+        request.scheduleCancellation(events.drawDurationNs(1, MAX_DUPLICATE_DELAY_MS));
+    }
+
+    private RequestId createExpiringRequestId() {
+        long remainingMs = events.drawDurationNs(10, FaultInjector.MAX_CLOCK_OFFSET_MS) / EventQueue.MS;
+        return RequestId.create(events.getWallTimeMs() + Math.min(0, remainingMs - resultRetentionMs), random);
     }
 
     private void startRequest(Request<?, ?> request) {
@@ -207,17 +222,23 @@ public final class Requests {
         private final A arguments;
         private final Consumer<CallOutcome<V>> listener;
         private final @Nullable RequestId requestId;
+        private final boolean expiresSoon;
         private @Nullable Object firstAnswer;
         private long answeredNs;
         private boolean mayBeApplied;
         /** The calls, other than cancellations, that have not been refused with NOT_APPLIED. */
         private int unrefusedCallCount;
 
-        Request(TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
+        Request(
+                TransactionFunction<A, V> function,
+                A arguments,
+                Consumer<CallOutcome<V>> listener,
+                boolean expiresSoon) {
+            this.expiresSoon = expiresSoon;
             this.function = function;
             this.arguments = arguments;
             this.listener = listener;
-            this.requestId = createRequestId(function);
+            this.requestId = expiresSoon ? createExpiringRequestId() : createRequestId(function);
         }
 
         void scheduleCall(long delayNs) {
@@ -298,7 +319,7 @@ public final class Requests {
             if (firstAnswer != null && !firstAnswer.equals(answer)) {
                 throw new AssertionError("requestId=" + requestId + " of " + function + " got two different results");
             }
-            if (firstAnswer == null && requestId != null) {
+            if (firstAnswer == null && requestId != null && !expiresSoon) {
                 answeredNs = events.getMonotonicNs();
                 answeredWrites.add(this);
             }

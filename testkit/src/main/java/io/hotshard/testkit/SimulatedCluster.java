@@ -63,7 +63,8 @@ public final class SimulatedCluster implements AutoCloseable {
         List<SimulatedClient> clients = getClientEndpoints().stream()
                 .map(endpoint -> new SimulatedClient(this, endpoint, random.split()))
                 .toList();
-        requests = new Requests(events, clients, random.split());
+        requests = new Requests(
+                events, clients, random.split(), options.shardOptions().resultRetentionMs());
         nodes.forEach(SimulatedNode::startProcess);
     }
 

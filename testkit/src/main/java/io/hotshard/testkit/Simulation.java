@@ -197,6 +197,9 @@ public final class Simulation {
                 .toList();
         events.trace("{} with faults={}", cluster.getOptions(), faults);
         FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
+        if (workload.allowsWrongClocks() && random.nextBoolean()) {
+            injector.offsetAllClocks();
+        }
         injector.scheduleNextFault();
         ErrorInjector errors = cluster.findErrorInjector();
         if (errors == null) {

@@ -17,6 +17,11 @@ public interface Workload {
         return false;
     }
 
+    /** Returns whether the invariants hold with wrong clocks on a majority of a shard's replicas. */
+    default boolean allowsWrongClocks() {
+        return false;
+    }
+
     default FunctionMonitor getMonitor() {
         return FunctionMonitor.NONE;
     }

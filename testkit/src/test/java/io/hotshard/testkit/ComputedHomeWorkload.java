@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 import static io.hotshard.testkit.TallyApplication.TALLIES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Application;
@@ -22,10 +23,12 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 
-/** Each deployed version computes another home for every request. No request may execute twice, or after its cancellation. */
+/** Each deployed version computes another home for every request. No request may execute twice, or after its cancellation or expiry. */
 final class ComputedHomeWorkload implements Workload {
     /** Larger groups would overflow the small queues of a simulated cluster. */
     private static final int RETRY_GROUP_SIZE = 8;
+
+    private static final int REQUESTS_PER_EXPIRING_ID = 4;
 
     private final RandomGenerator random;
 
@@ -34,6 +37,8 @@ final class ComputedHomeWorkload implements Workload {
     private final Set<Long> possiblyAppliedEntryIds = new HashSet<>();
 
     private final Set<RequestId> cancelledRequestIds = new HashSet<>();
+    private final Set<Long> expiredEntryIds = new HashSet<>();
+    private final Set<Tally> talliesAfterExpiry = new HashSet<>();
     private long lastEntryId;
 
     ComputedHomeWorkload(RandomGenerator random) {
@@ -42,7 +47,12 @@ final class ComputedHomeWorkload implements Workload {
 
     @Override
     public Application getApplication() {
-        return TallyApplication.createVersion(0);
+        return getApplication(0);
+    }
+
+    @Override
+    public boolean allowsWrongClocks() {
+        return true;
     }
 
     @Override
@@ -52,23 +62,35 @@ final class ComputedHomeWorkload implements Workload {
 
     @Override
     public Application getApplication(long version) {
-        return TallyApplication.createVersion(version);
+        return TallyApplication.createVersion(version, tally -> {
+            if (expiredEntryIds.contains(tally.entryId())) {
+                talliesAfterExpiry.add(tally);
+            }
+        });
     }
 
     @Override
     public void submitRequest(Requests requests) {
         RawEntry entry = new RawEntry(++lastEntryId, random.nextLong(2 * TallyApplication.MAX_AMOUNT));
-        requests.submitCancellableRequest(ADD_RAW_ENTRY, entry, outcome -> {
-            entriesByRequestId.put(outcome.requestId(), entry);
-            if (outcome.error() == null) {
-                acknowledgedTallies.add(outcome.requireResult().getValue());
-            } else if (outcome.error().getErrorCode() == ErrorCode.REQUEST_CANCELLED) {
-                cancelledRequestIds.add(outcome.requestId());
-            }
-            if (outcome.error() == null || outcome.error().getOutcome() == Outcome.UNKNOWN) {
-                possiblyAppliedEntryIds.add(entry.entryId());
-            }
-        });
+        if (random.nextInt(REQUESTS_PER_EXPIRING_ID) == 0) {
+            requests.submitExpiringRequest(ADD_RAW_ENTRY, entry, outcome -> recordOutcome(entry, outcome));
+        } else {
+            requests.submitCancellableRequest(ADD_RAW_ENTRY, entry, outcome -> recordOutcome(entry, outcome));
+        }
+    }
+
+    private void recordOutcome(RawEntry entry, CallOutcome<Tally> outcome) {
+        entriesByRequestId.put(outcome.requestId(), entry);
+        if (outcome.error() == null) {
+            acknowledgedTallies.add(outcome.requireResult().getValue());
+        } else if (outcome.error().getErrorCode() == ErrorCode.REQUEST_CANCELLED) {
+            cancelledRequestIds.add(outcome.requestId());
+        } else if (outcome.error().getErrorCode() == ErrorCode.REQUEST_EXPIRED) {
+            expiredEntryIds.add(entry.entryId());
+        }
+        if (outcome.error() == null || outcome.error().getOutcome() == Outcome.UNKNOWN) {
+            possiblyAppliedEntryIds.add(entry.entryId());
+        }
     }
 
     @Override
@@ -76,6 +98,8 @@ final class ComputedHomeWorkload implements Workload {
         List<Tally> tallies = requests.exportTable(TALLIES);
         assertTrue(
                 Set.copyOf(tallies).containsAll(acknowledgedTallies), "an acknowledged tally is lost or overwritten");
+        tallies.forEach(tally ->
+                assertFalse(talliesAfterExpiry.contains(tally), () -> tally + " executed after REQUEST_EXPIRED"));
         cancelledRequestIds.forEach(requestId ->
                 possiblyAppliedEntryIds.remove(entriesByRequestId.get(requestId).entryId()));
         tallies.forEach(tally -> assertTrue(

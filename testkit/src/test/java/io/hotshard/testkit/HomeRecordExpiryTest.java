@@ -6,9 +6,15 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.protocol.HomeRedirect;
@@ -20,8 +26,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A request's home record is on shard THIRD, whose expiry floor is above that of its home. Its row is on shard OWNER. */
 final class HomeRecordExpiryTest {
@@ -68,9 +72,6 @@ final class HomeRecordExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the home bounds the floor of the record's shard by its own time",
-            withExceptions = AssertionFailedError.class)
     void executesNoRequestThatWrongClocksOfAnotherShardHaveExpired() {
         getHost(THIRD).getNode().setWallOffsetMs(FLOOR_DIFFERENCE_MS);
         cluster.runFor(FLOOR_DIFFERENCE_MS);
@@ -79,9 +80,6 @@ final class HomeRecordExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the home cannot tell that its time is wrong, and assumes that the record has expired",
-            withExceptions = AssertionFailedError.class)
     void executesNewRequestWhileClocksOfItsHomeAreFarAhead() {
         getHost(HOME).getNode().setWallOffsetMs(2 * RETENTION_MS);
         cluster.runFor(1000);
@@ -91,15 +89,70 @@ final class HomeRecordExpiryTest {
                 .error());
     }
 
+    @Test
+    void executesNoExpiredRequestInHomeThatADeployHasChanged() {
+        restartHomeAfterOutage();
+        long newHomeId = findPartitionId(THIRD);
+        Catalog catalog = new Catalog(
+                TallyApplication.withHome(other -> Math.min(other.amount(), 0) + newHomeId), 1, FunctionMonitor.NONE);
+
+        assertParkedCallExpires(
+                createRequestId(REMAINING_RETENTION_MS - RETENTION_MS),
+                () -> cluster.getShards()
+                        .forEach(shard ->
+                                shard.getHosts().getFirst().deliverInput(replica -> replica.updateCatalog(catalog))),
+                () -> {});
+    }
+
+    @Test
+    void executesNoExpiredRequestAfterAnotherRestartOfItsHome() {
+        restartHomeAfterOutage();
+
+        assertParkedCallExpires(createRequestId(REMAINING_RETENTION_MS - RETENTION_MS), () -> {}, () -> {
+            getHost(HOME).closeReplica();
+            getHost(HOME).openReplica();
+        });
+    }
+
+    @Test
+    void reportsNoExpiryWhileAShardIsUnavailable() {
+        getHost(HOME).closeReplica();
+
+        assertOutcomeIsUnknownAndRetryable(createRequestId(-2 * RETENTION_MS));
+    }
+
+    @Test
+    void expiresNoIdOnOtherShardsByWrongClocksOfTheRecordShard() {
+        getHost(THIRD).getNode().setWallOffsetMs(2 * RETENTION_MS);
+        cluster.runFor(RETENTION_MS + 1000);
+
+        assertOutcomeIsUnknownAndRetryable(createRequestId(0));
+    }
+
+    private void assertOutcomeIsUnknownAndRetryable(RequestId requestId) {
+        HotshardException error =
+                requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get().error();
+
+        assertNotNull(error);
+        assertTrue(error.getErrorCode().isRetryable(), error::toString);
+        assertEquals(Outcome.UNKNOWN, error.getOutcome());
+    }
+
     private void assertParkedCallExpires(RequestId requestId) {
+        assertParkedCallExpires(requestId, () -> {}, () -> {});
+    }
+
+    private void assertParkedCallExpires(RequestId requestId, Runnable beforeCancellation, Runnable afterCancellation) {
         HeldFrames acquires = network.holdMessages(Acquire.class);
         Supplier<CallOutcome<Tally>> call = requests.submitCall(ADD_RAW_ENTRY, entry, requestId);
         cluster.runFor(REMAINING_RETENTION_MS + 200);
         assertEquals(1, getHost(HOME).findStatus().engine().parkedCallCount());
+        beforeCancellation.run();
         assertError(
                 ErrorCode.REQUEST_EXPIRED,
                 requests.submitCancellation(ADD_RAW_ENTRY, entry, requestId).get());
 
+        afterCancellation.run();
         acquires.dropFrames();
 
         assertError(ErrorCode.REQUEST_EXPIRED, call.get());

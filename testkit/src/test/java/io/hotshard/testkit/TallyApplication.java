@@ -11,6 +11,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Counts the executions of each request in a lendable row, so that its one function can run in any home partition. */
 record TallyApplication(TransactionFunction<Entry, Tally> function) implements Application {
@@ -41,7 +42,12 @@ record TallyApplication(TransactionFunction<Entry, Tally> function) implements A
 
     /** Returns an application whose computed home differs from that of the previous version for all arguments. */
     static TallyApplication createVersion(long version) {
-        return withHome(entry -> (entry.entryId() + version) % HOME_COUNT);
+        return createVersion(version, _ -> {});
+    }
+
+    /** executionListener gets the row of every execution, whether or not that commits. */
+    static TallyApplication createVersion(long version, Consumer<Tally> executionListener) {
+        return withHome(entry -> (entry.entryId() + version) % HOME_COUNT, executionListener);
     }
 
     static Catalog createCatalog(long version) {
@@ -49,6 +55,10 @@ record TallyApplication(TransactionFunction<Entry, Tally> function) implements A
     }
 
     static TallyApplication withHome(PartitionSelector<Entry> selector) {
+        return withHome(selector, _ -> {});
+    }
+
+    private static TallyApplication withHome(PartitionSelector<Entry> selector, Consumer<Tally> executionListener) {
         return new TallyApplication(TransactionFunction.define(ADD_RAW_ENTRY.getName(), Entry.class, Tally.class)
                 .homeIn(KIND, selector)
                 .writes((context, entry) -> {
@@ -57,6 +67,7 @@ record TallyApplication(TransactionFunction<Entry, Tally> function) implements A
                     Tally tally =
                             new Tally(entry.entryId(), entry.amount(), executionCount, context.getTransactionId());
                     context.put(TALLIES, tally);
+                    executionListener.accept(tally);
                     return Result.ok(tally);
                 }));
     }

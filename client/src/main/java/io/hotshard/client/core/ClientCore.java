@@ -267,8 +267,7 @@ public final class ClientCore {
         routes.getRoute(call).recordReply(call, node, nowNs);
         HomeRedirect homeRedirect = reply.getHomeRedirect();
         if (homeRedirect != null && call instanceof FunctionCall<?> functionCall) {
-            homes.followRedirect(functionCall, homeRedirect);
-            scheduleRetry(call, HOME_UNSETTLED, ++call.refusalCount - MAX_IMMEDIATE_REDIRECTS, nowNs);
+            followHomeRedirect(functionCall, homeRedirect, nowNs);
             return;
         }
         // A retryable refusal can precede the leader's check, so its position may not include that of the call.
@@ -279,6 +278,17 @@ public final class ClientCore {
             completeCall(call, reply, nowNs);
         } else {
             handleCallError(node, call, error, nowNs);
+        }
+    }
+
+    private void followHomeRedirect(FunctionCall<?> call, HomeRedirect redirect, long nowNs) {
+        homes.followRedirect(call, redirect);
+        if (redirect.target() == HomeRedirect.Target.UNCONFIRMED_RANGE) {
+            // An expired request may have executed. These redirects ascend, so they need no backoff.
+            call.outcome = Outcome.UNKNOWN;
+            scheduleRetry(call, HOME_UNSETTLED, 0, nowNs);
+        } else {
+            scheduleRetry(call, HOME_UNSETTLED, ++call.refusalCount - MAX_IMMEDIATE_REDIRECTS, nowNs);
         }
     }
 

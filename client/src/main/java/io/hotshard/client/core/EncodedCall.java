@@ -74,6 +74,16 @@ public final class EncodedCall {
     }
 
     EncodedCall followRedirect(HomeRedirect redirect) {
+        if (redirect.target() == HomeRedirect.Target.UNCONFIRMED_RANGE) {
+            // The arguments remain, because the client's pendingBytes include their length.
+            return new EncodedCall(
+                    CallFrame.CONFIRM_EXPIRY_FUNCTION_ID,
+                    Priority.NORMAL,
+                    false,
+                    redirect.partitionHash(),
+                    arguments,
+                    CallFlags.NONE);
+        }
         int newFlags = redirect.target() == HomeRedirect.Target.RECORDED_HOME
                 ? flags | CallFlags.FOLLOWS_HOME_RECORD
                 : flags & ~CallFlags.FOLLOWS_HOME_RECORD;

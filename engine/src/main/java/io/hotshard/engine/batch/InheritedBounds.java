@@ -8,6 +8,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link TimeBounds} of ranges that have arrived from another shard or a backup, until the shard's own time and
@@ -80,8 +81,9 @@ final class InheritedBounds {
         return timeMs;
     }
 
-    /** Returns whether an entry makes timestampMs expired in the partition. It then stays expired for good. */
-    boolean observeExpiry(long partitionHash, long timestampMs) {
+    /** Returns the range of an entry that makes timestampMs expired in the partition, or null. It then stays expired for good. */
+    @Nullable
+    ShardRange observeExpiredRange(long partitionHash, long timestampMs) {
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
             TimeBounds bounds = entry.bounds();
@@ -89,16 +91,16 @@ final class InheritedBounds {
                 continue;
             }
             if (bounds.expiredTimestamps().containsTimestamp(timestampMs)) {
-                return true;
+                return entry.range();
             }
             if (timestampMs < bounds.expiryFloorMs()) {
                 TimestampSet expired =
                         RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, bounds.expiryFloorMs());
                 replaceBounds(index, bounds.withExpiredTimestamps(expired));
-                return true;
+                return entry.range();
             }
         }
-        return false;
+        return null;
     }
 
     /** Returns the highest time below which an entry expires all timestamps, wherever its floor is. */

@@ -15,8 +15,6 @@ final class RequestExpiry {
     /** Limits how many stored results a wall clock that jumps ahead can expire. */
     private static final int MAX_FLOOR_SPEED = 2;
 
-    /** The tolerated difference between two shards' times is at most one of this many parts of the retention. */
-    private static final int SKEW_PART_COUNT = 16;
     /** Timestamps are recorded in intervals of this length, so a busy shard logs them about once per interval. */
     static final long RESOLUTION_MS = 1_000;
 
@@ -204,10 +202,17 @@ final class RequestExpiry {
         return timestampMs < floorMs || expiredTimestamps.containsTimestamp(timestampMs);
     }
 
-    /** Returns whether any shard's floor can have passed timestampMs. No floor exceeds its shard's time minus the retention. */
-    boolean mayBeExpiredOnAnyShard(long timestampMs) {
-        long maxSkewMs = Math.min(ShardTime.MAX_LEAD_MS, retentionMs / SKEW_PART_COUNT);
-        return timestampMs < time.getTimeMs() + maxSkewMs - retentionMs;
+    /**
+     * Expires timestampMs for good if it has expired, or is older than the retention. Returns whether it did. Another shard
+     * must have expired it, which confirms this shard's clocks although its floor lags.
+     */
+    boolean tryConfirmExpiry(long timestampMs) {
+        if (isExpired(timestampMs)) {
+            recordRefusal(timestampMs);
+        } else if (timestampMs < time.getQuorumTimeMs() - retentionMs) {
+            addExpiredTimestamps(addTimestamp(TimestampSet.EMPTY, timestampMs, timestampMs + 1));
+        }
+        return isExpired(timestampMs);
     }
 
     /** Keeps an expired timestamp expired for good. */

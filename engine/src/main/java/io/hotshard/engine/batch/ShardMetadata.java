@@ -6,6 +6,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -175,11 +176,28 @@ public final class ShardMetadata {
     public boolean observeExpiry(long partitionHash, long timestampMs) {
         if (expiry.isExpired(timestampMs)) {
             expiry.recordRefusal(timestampMs);
-        } else if (!inheritedBounds.observeExpiry(partitionHash, timestampMs)) {
+        } else if (inheritedBounds.observeExpiredRange(partitionHash, timestampMs) == null) {
             return false;
         }
         loggingRequired |= expiry.hasChanges() || inheritedBounds.hasChanges();
         return true;
+    }
+
+    /**
+     * Logs the expiry of timestampMs, which another shard has expired, for the partitions from firstHash through at most
+     * lastHash. Returns the last of them, or nothing if the partition of firstHash must still retain such results.
+     */
+    public OptionalLong confirmExpiry(long firstHash, long lastHash, long timestampMs) {
+        long confirmedHash = lastHash;
+        if (!expiry.tryConfirmExpiry(timestampMs)) {
+            ShardRange expiredRange = inheritedBounds.observeExpiredRange(firstHash, timestampMs);
+            if (expiredRange == null) {
+                return OptionalLong.empty();
+            }
+            confirmedHash = Math.min(lastHash, expiredRange.lastHash());
+        }
+        loggingRequired |= expiry.hasChanges() || inheritedBounds.hasChanges();
+        return OptionalLong.of(confirmedHash);
     }
 
     /**
@@ -201,11 +219,6 @@ public final class ShardMetadata {
             inheritedBounds.resetFloors(startMs);
             loggingRequired = true;
         }
-    }
-
-    /** See {@link RequestExpiry#mayBeExpiredOnAnyShard}. */
-    public boolean mayBeExpiredOnAnyShard(long timestampMs) {
-        return expiry.mayBeExpiredOnAnyShard(timestampMs);
     }
 
     /** Returns whether a request ID with timestampMs is too far ahead to execute in the partition. */

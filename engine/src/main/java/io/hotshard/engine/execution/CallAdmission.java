@@ -109,6 +109,14 @@ final class CallAdmission {
         requests.sendReply(caller, reply, 0, reply.length);
     }
 
+    /** A frozen range is not confirmed, since its expired timestamps may already be on their way to its next owner. */
+    void answerExpiryConfirmation(Caller caller, long firstHash, long timestampMs) {
+        byte[] reply = homes.isServed(firstHash)
+                ? requests.confirmExpiry(firstHash, ownership.getLastServedHash(firstHash), timestampMs)
+                : createRedirect(firstHash).encodeReply();
+        requests.sendReply(caller, reply, 0, reply.length);
+    }
+
     CallError createRedirect(long partitionHash) {
         return new CallError(
                 ErrorCode.UNAVAILABLE,

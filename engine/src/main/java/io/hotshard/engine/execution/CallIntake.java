@@ -1,6 +1,7 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.RequestId;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.ClientConnection;
@@ -59,6 +60,12 @@ final class CallIntake {
         if (call == null) {
             if (frame.getFunctionId() == CallFrame.PROGRESS_FUNCTION_ID) {
                 admission.answerProgressQuery(new Caller(connection, frame.getCallId()), frame.getPartitionHash());
+                return;
+            }
+            if (frame.getFunctionId() == CallFrame.CONFIRM_EXPIRY_FUNCTION_ID) {
+                long timestampMs = RequestId.getTimestampMs(frame.getRequestIdHigh());
+                admission.answerExpiryConfirmation(
+                        new Caller(connection, frame.getCallId()), frame.getPartitionHash(), timestampMs);
                 return;
             }
             call = decodedCalls.getReusableCall();

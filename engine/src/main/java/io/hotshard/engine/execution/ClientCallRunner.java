@@ -91,10 +91,6 @@ final class ClientCallRunner {
             storeReply(call, new HomeRedirect(Target.RECORDED_HOME, call.selectedHomeHash).encodeReply());
             return true;
         }
-        if (call.homeRole == HomeRole.RECORDED_HOME && !requests.checkHomeRecordExpiry(call)) {
-            parkedCalls.removeCall(call);
-            return true;
-        }
         String refusal = call.function.isReadOnly() ? null : logRefusal;
         if (refusal != null && !acceptsDeletions) {
             parker.refuseCall(call, refusal);

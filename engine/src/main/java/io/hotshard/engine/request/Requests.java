@@ -19,8 +19,10 @@ import io.hotshard.engine.legacy.LegacyLookups;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.HomeRedirect.Target;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
@@ -28,6 +30,7 @@ import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -103,19 +106,20 @@ public final class Requests {
         return checkExpiry(call) && checkLead(call);
     }
 
-    /**
-     * Returns whether call, which follows a home record, may execute, and otherwise redirects it to that record. The record's
-     * shard may have answered REQUEST_EXPIRED while this shard's floor lags.
-     */
-    public boolean checkHomeRecordExpiry(ClientCall call) {
-        if (!metadata.mayBeExpiredOnAnyShard(RequestId.getTimestampMs(call.requestIdHigh))) {
-            return true;
+    /** Returns the reply to {@link CallFrame#CONFIRM_EXPIRY_FUNCTION_ID}. The shard serves firstHash through lastHash. */
+    public byte[] confirmExpiry(long firstHash, long lastHash, long timestampMs) {
+        OptionalLong confirmedHash = metadata.confirmExpiry(firstHash, lastHash, timestampMs);
+        if (confirmedHash.isEmpty()) {
+            String message = "the request ID's timestampMs=" + timestampMs
+                    + " has expired on the shard of its home record, but not yet on shard " + context.shardId()
+                    + "; if this persists, check the clocks and expiry floors with 'hotshard status'";
+            return new CallError(
+                            ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, message, CLOCK_RETRY_DELAY_MS, context.nodeId(), 0)
+                    .encodeReply();
         }
-        long recordPartitionHash =
-                HomeRedirect.hashRecordPartition(call.getFunctionId(), call.requestIdHigh, call.requestIdLow);
-        byte[] reply = new HomeRedirect(HomeRedirect.Target.RECORD_PARTITION, recordPartitionHash).encodeReply();
-        sendReply(call, reply, 0, reply.length);
-        return false;
+        return confirmedHash.getAsLong() == Long.MAX_VALUE
+                ? createExpiryError(timestampMs, " has expired on all shards").encodeReply()
+                : new HomeRedirect(Target.UNCONFIRMED_RANGE, confirmedHash.getAsLong() + 1).encodeReply();
     }
 
     /** Returns what the shard has admitted so far, if it now runs catalogVersion. */
@@ -250,21 +254,34 @@ public final class Requests {
         if (!metadata.observeExpiry(call.partitionHash, timestampMs)) {
             return true;
         }
-        String message = "the request ID's timestampMs=" + timestampMs + describeExpiry(timestampMs);
-        failCall(call, new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message));
+        if (mayHaveUnknownHome(call)) {
+            byte[] reply = new HomeRedirect(Target.UNCONFIRMED_RANGE, Long.MIN_VALUE).encodeReply();
+            sendReply(call, reply, 0, reply.length);
+        } else {
+            String reason = " was below an earlier expiry floor, or that of another shard";
+            failCall(call, createExpiryError(timestampMs, reason));
+        }
         return false;
     }
 
-    private String describeExpiry(long timestampMs) {
+    /** Returns whether a home record, which may be deleted, can have sent other attempts of call to any partition. */
+    private static boolean mayHaveUnknownHome(ClientCall call) {
+        return call.homeRole == HomeRole.RECORD_PARTITION || (call.signature == null && !call.isLegacyLookup());
+    }
+
+    private CallError createExpiryError(long timestampMs, String defaultReason) {
+        String message = "the request ID's timestampMs=" + timestampMs + describeExpiry(timestampMs, defaultReason);
+        return new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message);
+    }
+
+    private String describeExpiry(long timestampMs, String defaultReason) {
         long futureFloorMs = metadata.getFutureFloorMs();
         if (timestampMs < futureFloorMs) {
             return " is below the expiry floor " + futureFloorMs
                     + ", which is in the future; correct the shard's clocks, or see 'hotshard reset-expiry-floor'";
         }
         long floorMs = metadata.getExpiryFloorMs();
-        return timestampMs < floorMs
-                ? " is below the expiry floor " + floorMs
-                : " was below an earlier expiry floor, from before a move, a step back of the clocks, or a reset";
+        return timestampMs < floorMs ? " is below the expiry floor " + floorMs : defaultReason;
     }
 
     private boolean checkLead(ClientCall call) {
