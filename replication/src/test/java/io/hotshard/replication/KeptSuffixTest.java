@@ -103,6 +103,32 @@ final class KeptSuffixTest {
         assertEquals(List.of(), listKeptFiles());
     }
 
+    /** Without its checkpoint, the replica has no configuration that lists the timeline. */
+    @Test
+    void keepsNothingIfLostCheckpointContainedTimeline() throws IOException {
+        TestCluster resumed = TestCluster.startCluster(1, 3);
+        resumed.nodes.forEach(TestNode::losePower);
+        resumed.nodes.forEach(TestNode::startProcess);
+        resumed.commitBatches(40);
+        resumed.waitUntilConverged();
+        TestNode leader = resumed.waitForLeader();
+        leader.writeCheckpoint();
+        resumed.runForMs(500);
+        assertTrue(leader.log.getStartPosition().index() > 0);
+        resumed.isolateNode(leader);
+        leader.appendBatch(10);
+        resumed.runForMs(10);
+        leader.losePower();
+        leader.durableCheckpoint = TestStore.Checkpoint.NONE;
+        resumed.healNetwork();
+        resumed.commitBatches(1);
+
+        leader.startProcess();
+        resumed.waitUntilConverged();
+
+        assertEquals(List.of(), LogListing.readFrom(leader.files).abandonedSuffixNames());
+    }
+
     /** The new leader starts the timeline because it has not heard from node 4, with which it then commits. */
     @Test
     void keepsNothingAfterTimelineThatVerifiedMajorityCommitted() throws IOException {
