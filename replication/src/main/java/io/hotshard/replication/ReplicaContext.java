@@ -325,7 +325,8 @@ final class ReplicaContext {
         Timeline timeline = leaderHeader.commitPoint().timeline();
         long commitIndex = applier.getCommitIndex();
         // Without a checkpoint, the applier and the registry know nothing of the entries that the log has compacted.
-        long storedCommitIndex = Math.max(log.getCommitIndex(), log.getStartPosition().index());
+        long storedCommitIndex =
+                Math.max(log.getCommitIndex(), log.getStartPosition().index());
         boolean hasMissedTimeline = timeline.needsAllVoters()
                 && timeline.startIndex() > Math.max(commitIndex, storedCommitIndex)
                 && membership

@@ -12,7 +12,9 @@ import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,8 @@ final class SimulatedShard {
     private final Map<ReplicaHost, Integer> openCountsAtVerification = new HashMap<>();
     /** The same for the replicas that were verified in the term of a leader that had passed its witness check. */
     private final Map<ReplicaHost, Integer> openCountsAtService = new HashMap<>();
+
+    private final Set<List<Integer>> voterSetsSinceService = new HashSet<>();
 
     private final List<SimulatedNode> nodes;
     private ShardRecord record;
@@ -139,6 +143,10 @@ final class SimulatedShard {
                         status.serving() && !status.history().witnesses().suspended())
                 .map(status -> status.replica().term())
                 .toList();
+        if (!servingTerms.isEmpty()) {
+            voterSetsSinceService.clear();
+        }
+        voterSetsSinceService.addAll(listVoterSets());
         for (ReplicaHost host : hosts) {
             ShardStatus status = host.findStatus();
             if (status != null && status.replica().verified()) {
@@ -186,14 +194,16 @@ final class SimulatedShard {
 
     /** Checks against the simulator's own record of restarts, so that the operator hides no lost verification. */
     private void checkStepIsNeeded(RecoveryStep step) {
-        Map<ReplicaHost, Integer> openCounts =
-                step.action() == RecoveryStep.Action.WAIVE_WITNESSES ? openCountsAtService : openCountsAtVerification;
+        boolean waivesWitnesses = step.action() == RecoveryStep.Action.WAIVE_WITNESSES;
+        Map<ReplicaHost, Integer> openCounts = waivesWitnesses ? openCountsAtService : openCountsAtVerification;
         List<Integer> uninterruptedNodeIds = hosts.stream()
                 .filter(host -> host.findStatus() != null && host != duplicatedHost)
                 .filter(host -> Objects.equals(openCounts.get(host), host.getOpenCount()))
                 .map(host -> host.getNode().getNodeId())
                 .toList();
-        if (isMajority(uninterruptedNodeIds)) {
+        // The voters can change during a wait for witnesses that an earlier set of voters has caused.
+        if (isMajority(uninterruptedNodeIds, listVoterSets())
+                && (!waivesWitnesses || isMajority(uninterruptedNodeIds, voterSetsSinceService))) {
             throw new AssertionError("the shard needs an operator for " + step + ", although nodeIds="
                     + uninterruptedNodeIds + " have not restarted since they were verified:" + describeReplicas());
         }
@@ -230,13 +240,18 @@ final class SimulatedShard {
         }
     }
 
-    /** Returns whether nodeIds are a majority under every configuration that a replica holds. */
-    private boolean isMajority(List<Integer> nodeIds) {
+    /** Returns both halves of every configuration that a replica holds. */
+    private List<List<Integer>> listVoterSets() {
         return collectStatuses().stream()
                 .map(status -> status.replica().membership())
                 .flatMap(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds()))
-                .allMatch(voters -> voters.isEmpty()
-                        || voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
+                .filter(voters -> !voters.isEmpty())
+                .toList();
+    }
+
+    private static boolean isMajority(List<Integer> nodeIds, Collection<List<Integer>> voterSets) {
+        return voterSets.stream()
+                .allMatch(voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
     }
 
     void checkSingleTimeline() {
