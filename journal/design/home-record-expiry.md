@@ -41,3 +41,6 @@ that knows no version of the function redirects too, since it may have missed a 
 `HomeRecordExpiryTest` detects three planted defects. Half of the `computed-homes` seeds now give every clock an error of up to 5 s, a quarter of the
 requests have an ID that is about to expire, and the checker fails if an execution after `REQUEST_EXPIRED` commits. With the redirect
 removed, only 1 of 60 seeds fails, so the scenarios are the main guard.
+
+With the redirect, 500 seeds passed. In two runs of the real-process scenario, all 12 cancellations waited for the paused shard, and then they and
+all 12 writes got `REQUEST_EXPIRED`.

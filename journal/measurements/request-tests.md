@@ -31,3 +31,18 @@ the arguments. The manual says so.
 
 - The `plan.json` of b3c411d had been edited to remove `homeAtRecipient`, which hid that released plans no longer opened. It is restored.
 - `LegacyLookupScenarioTest.comparesNoNewResultThroughLegacyVersions` expects the same conflict, now after a lookup.
+
+## A review of the changed tests against b781a51f
+
+| Test | Verdict |
+|---|---|
+| `FunctionRoutesTest` | Loosened: `UNKNOWN` is the default, so it asserted nothing. It now declares a single delivery and expects `NOT_APPLIED` again. The deleted test of one timeout for all steps hid a regression: a lookup and its version check could take 15 s, and the manual promises 10 s. Both the limit and a test are back. Exceptions of constructors and selectors moved to `RetryAcrossVersionsTest`; `StoredFailureTest` covers a full heap. |
+| `OverloadTest` | Loosened in the same way, and restored |
+| `ApplicationChangeTest` | Likewise. It had also lost the only check that a refusal is retryable while no shard confirms the version, which `ShardVersionProbeTest` now has. Its wait for the first revision remains: until then a node refuses a jar only after its start. |
+| `RetryAcrossVersionsTest` | Stricter where it accepted `UNKNOWN`. Restored: new requests and retries after a deploy ends a quarantine and after a restart; a replaced constructor that overflows the stack; no stored refusal while the running constructor fails; the refusal of another home for a read. The cases of staged constructors, version histories and unordered jars tested deleted mechanisms. |
+| `ReusedIdAcrossClientsTest` | The one intended conflict. It also checks the first result now. |
+| `ReplacedJarRetryTest` | Its seven cases scripted announcements between nodes with different jars, which no longer exist. It still requires one execution through every node. Its attempts are sequential; `OutdatedFrontEndTest` and `RetryAcrossVersionsTest` have delayed and concurrent ones. |
+| `TransferRetryTest` | Deleted with `home`. `ReleasedDataTest` checks one payment for each value of it, and the conflict for another amount. |
+| `comparesNoNewResultThroughLegacyVersions` | Newer than b781a51f. It still checks that a legacy lookup cannot read a new result. |
+| `OutdatedFrontEndTest`, `AccessTest`, `cluster.test.ts` | Same assertions |
+| `proxy.test.ts` | Stricter: an expected failure now passes |

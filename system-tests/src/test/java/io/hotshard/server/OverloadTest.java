@@ -20,6 +20,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.http.SingleDelivery;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.Tables;
@@ -142,7 +143,7 @@ final class OverloadTest {
         Socket excess = sendPost(cluster, "depositFunds", deposit, "keep-alive");
         excess.setSoTimeout(5_000);
         String refusal = new String(excess.getInputStream().readAllBytes(), UTF_8);
-        assertTrue(refusal.matches("(?s)HTTP/1.1 429.*maxClientConnections.*UNKNOWN.*"), refusal);
+        assertTrue(refusal.matches("(?s)HTTP/1.1 429.*maxClientConnections.*NOT_APPLIED.*"), refusal);
         assertEquals(maxConnectionCount, readHotBalance(cluster));
     }
 
@@ -243,7 +244,7 @@ final class OverloadTest {
         String request = "POST /v1/functions/" + function + " HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer "
                 + cluster.file.token()
                 + "\r\nIdempotency-Key: " + RequestId.generate() + "\r\nConnection: " + connection
-                + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+                + "\r\n" + SingleDelivery.HEADER + ": true\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
         socket.getOutputStream().write(request.getBytes(UTF_8));
         return socket;
     }

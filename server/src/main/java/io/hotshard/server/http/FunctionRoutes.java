@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.SeenPositions;
 import io.netty.handler.codec.http.HttpMethod;
@@ -110,7 +111,8 @@ public final class FunctionRoutes {
         long startNs = System.nanoTime();
 
         return CompletableFuture.completedFuture(call)
-                .thenCompose(_ -> JsonCallForwarder.fetchResult(call, schemas, callerFactory.apply(positions)))
+                .thenCompose(_ -> JsonCallForwarder.fetchResult(
+                        call, schemas, callerFactory.apply(positions), ClientOptions.DEFAULT.timeout()))
                 .thenApply(result -> schemas.formatResult(call.getFunctionName(), result))
                 .handle((json, wrappedFailure) -> {
                     Throwable failure = wrappedFailure == null ? null : wrappedFailure.getCause();

@@ -23,12 +23,6 @@ public final class InjectedQuarantine {
                 .quarantineUntilDeploy(createEntryPoint(jarFile, version, functionName), "a test");
     }
 
-    /** Like {@link #quarantineArguments}, but for less time than a front end retries a call. */
-    public static void quarantineArgumentsBriefly(Path jarFile, String functionName) throws IOException {
-        Objects.requireNonNull(Watchdog.getQuarantines())
-                .addQuarantine(new Quarantine(createEntryPoint(jarFile, 0, functionName), 0, "a test", 2));
-    }
-
     private static EntryPoint createEntryPoint(Path jarFile, long version, String functionName) throws IOException {
         CRC32C checksum = new CRC32C();
         new TreeMap<>(JarEntries.readEntries(Files.readAllBytes(jarFile)))

@@ -14,6 +14,7 @@ import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.http.SingleDelivery;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -90,7 +91,7 @@ final class ApplicationChangeTest {
         assertResponsesRepeat(0);
 
         assertEquals(
-                "{\"error\":\"INVALID_ARGUMENT\",\"message\":\"amount exceeds 1000\",\"outcome\":\"UNKNOWN\"}",
+                "{\"error\":\"INVALID_ARGUMENT\",\"message\":\"amount exceeds 1000\",\"outcome\":\"NOT_APPLIED\"}",
                 postAddition(0, RequestId.generate(), requests.getFirst().arguments()));
         assertContains(
                 "REQUEST_ID_CONFLICT", postAddition(0, requests.getFirst().id(), "{\"id\": 1, \"amount\": 1}"));
@@ -286,7 +287,7 @@ final class ApplicationChangeTest {
                 .sendPost(
                         cluster.file.getNode(nodeId),
                         "/v1/functions/add",
-                        Map.of("Idempotency-Key", id.toString()),
+                        Map.of("Idempotency-Key", id.toString(), SingleDelivery.HEADER, "true"),
                         arguments)
                 .getText();
     }

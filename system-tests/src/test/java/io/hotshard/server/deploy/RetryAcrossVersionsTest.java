@@ -19,7 +19,9 @@ import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.application.InjectedQuarantine;
+import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.http.SingleDelivery;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileSystem;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -210,6 +213,107 @@ final class RetryAcrossVersionsTest {
 
         deployJar(nextJar.buildJar(directory));
         assertFirstResults();
+    }
+
+    @ParameterizedTest(name = "deploysSameJar={0}")
+    @ValueSource(booleans = {false, true})
+    void servesOldAndNewRequestsAfterADeployEndsAQuarantineAndAfterARestart(boolean deploysSameJar) throws IOException {
+        Path firstJarFile = COMPUTING.buildJar(directory);
+        startCluster(1, firstJarFile);
+        executeRequest(PAY_AT_SENDER, 0);
+        InjectedQuarantine.quarantineArguments(firstJarFile, "pay");
+
+        deployJar(deploysSameJar ? firstJarFile : AT_RECIPIENT.buildJar(directory));
+        executeHttpRequest();
+        assertFirstResults();
+
+        cluster.stopNode(0);
+        cluster.startAllNodes();
+        executeHttpRequest();
+        assertFirstResults();
+    }
+
+    @Test
+    void executesNewRequestsWhileAReplacedConstructorAlwaysOverflowsTheStack() throws IOException {
+        String check = "if (amount == " + RARE_AMOUNT + ") new Payment(0, 0, amount);";
+        startCluster(1, AT_SENDER.insertCode("check", check).buildJar(directory));
+
+        deployJar(AT_SENDER.buildJar(directory));
+
+        executeHttpRequest();
+    }
+
+    @ParameterizedTest(name = "hasComputedHome={0} isQuarantined={1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void storesNoRefusalWhileTheRunningConstructorFails(boolean hasComputedHome, boolean isQuarantined)
+            throws IOException {
+        startCluster(1, (hasComputedHome ? COMPUTING : AT_SENDER).buildJar(directory));
+        Path nextJarFile = (hasComputedHome ? AT_RECIPIENT : AT_SENDER)
+                .insertCode("check", "if (Boolean.getBoolean(\"" + FAILURE_PROPERTY + "\")) while (true) {}")
+                .buildJar(directory);
+        deployJar(nextJarFile);
+        executeRequest(PAY_AT_RECIPIENT, 0);
+        RequestId newId = RequestId.generate();
+
+        if (isQuarantined) {
+            InjectedQuarantine.quarantineArguments(nextJarFile, 1, "pay");
+        } else {
+            System.setProperty(FAILURE_PROPERTY, "true");
+        }
+        try (HotshardClient client = cluster.connectClient()) {
+            CompletableFuture<?> call = client.callAsync(PAY_AT_SENDER, PAYMENT, newId, TestCluster.TIMEOUT);
+            HotshardException error = (HotshardException)
+                    assertThrows(CompletionException.class, call::join).getCause();
+            assertEquals(isQuarantined ? ErrorCode.FUNCTION_FAILED : ErrorCode.INVALID_ARGUMENT, error.getErrorCode());
+            assertEquals(Outcome.UNKNOWN, error.getOutcome());
+            assertFirstResults();
+        } finally {
+            System.clearProperty(FAILURE_PROPERTY);
+        }
+
+        deployJar(nextJarFile);
+        assertFirstResults();
+        assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(newId));
+    }
+
+    @Test
+    void refusesHttpArgumentsForWhichTheConstructorOrSelectorThrows() throws IOException {
+        startCluster(
+                1,
+                AT_SENDER
+                        .insertCode(
+                                "check",
+                                LIMIT_CHECK
+                                        + "if (amount == 666) throw new ArithmeticException(\"constructor failed\");")
+                        .insertCode("home", "Math.absExact(payment.recipientId()) + ")
+                        .buildJar(directory));
+        Map<Payment, String> expectedMessages = Map.of(
+                PAYMENT,
+                "too much",
+                new Payment(1, RECIPIENT_ID, 666),
+                "constructor failed",
+                new Payment(1, Long.MIN_VALUE, 1),
+                "ArithmeticException");
+
+        for (Map.Entry<Payment, String> entry : expectedMessages.entrySet()) {
+            String response = postPayment(RequestId.generate(), entry.getKey());
+            assertTrue(response.matches(".*INVALID_ARGUMENT.*" + entry.getValue() + ".*NOT_APPLIED.*"), response);
+        }
+    }
+
+    @Test
+    void refusesDeployOfAnotherHomeForARead() throws IOException {
+        CounterJar jar = AT_SENDER.insertCode("functions", """
+                , TransactionFunction.define("count", Payment.class, Total.class)
+                        .homeIn(KIND, Payment::senderId).reads((context, payment) -> Result.ok(new Total(0)))""");
+        startCluster(1, jar.buildJar(directory));
+        Path changedJarFile =
+                jar.replaceCode("Payment::senderId", "Payment::recipientId").buildJar(directory);
+
+        String message = assertThrows(ConfigurationException.class, () -> deployJar(changedJarFile))
+                .getMessage();
+
+        assertTrue(message.contains("the home partition of function count changes"), message);
     }
 
     @ParameterizedTest(name = "hasComputedHome={0}")
@@ -437,6 +541,11 @@ final class RetryAcrossVersionsTest {
         }
     }
 
+    private void executeHttpRequest() throws IOException {
+        requestIds.add(RequestId.generate());
+        assertEquals("{\"status\":\"OK\",\"count\":" + requestIds.size() + "}", postPayment(requestIds.getLast()));
+    }
+
     /** Retries from Java clients of both declarations, and over HTTP. */
     private void assertFirstResults() throws IOException {
         try (HotshardClient client = cluster.connectClient()) {
@@ -482,7 +591,7 @@ final class RetryAcrossVersionsTest {
                 .sendPost(
                         cluster.file.getNode(0),
                         "/v1/functions/" + functionName,
-                        Map.of("Idempotency-Key", requestId.toString()),
+                        Map.of("Idempotency-Key", requestId.toString(), SingleDelivery.HEADER, "true"),
                         RecordJson.toTree(payment).toString())
                 .getText();
     }

@@ -25,6 +25,7 @@ import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.protocol.CallFrame;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,12 +50,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     private static final String AUTHORIZATION = "Authorization: Bearer " + HttpPeer.TOKEN;
+    private static final String SINGLE_DELIVERY = SingleDelivery.HEADER + ": true";
     private static final String REQUEST_ID = "01890a5d-ac96-774b-bcce-b302099a8057";
     private static final String ARGUMENTS = "{\"fanId\": \"7\", \"amountCents\": 5}";
 
     public record Payment(long fanId, long amountCents, int @Nullable [] seats) {}
 
     public record Receipt(@OpaqueId long orderId, long totalCents) {}
+
+    private record Functions(List<Table<?>> getTables, List<TransactionFunction<?, ?>> getFunctions)
+            implements Application {}
 
     public enum Rejection {
         SOLD_OUT
@@ -133,8 +139,6 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
                 fail("the constructor has run");
             }
         }
-        record Functions(List<Table<?>> getTables, List<TransactionFunction<?, ?>> getFunctions)
-                implements Application {}
         TransactionFunction<?, ?> function = TransactionFunction.define("run", Unconstructible.class, Receipt.class)
                 .homeIn(PartitionKind.define("fan"), Unconstructible::id)
                 .writes((_, _) -> fail("the function has run"));
@@ -149,24 +153,35 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @Test
     void refusesNoFunctionOfTheStagedVersionForGood() {
         FrontEndSchemas catalogs = new FrontEndSchemas(
-                new Catalog(new Application() {
-                    @Override
-                    public List<Table<?>> getTables() {
-                        return List.of();
-                    }
-
-                    @Override
-                    public List<TransactionFunction<?, ?>> getFunctions() {
-                        return List.of(defineFunction("other").reads((_, _) -> Result.reject(Rejection.SOLD_OUT)));
-                    }
-                }),
-                new Catalog(this, 1, FunctionMonitor.NONE),
-                () -> completedFuture(null));
+                createCatalogWithoutPay(), new Catalog(this, 1, FunctionMonitor.NONE), () -> completedFuture(null));
         JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8), false);
-        CompletableFuture<byte[]> result = JsonCallForwarder.fetchResult(call, catalogs, this);
+        CompletableFuture<byte[]> result = JsonCallForwarder.fetchResult(call, catalogs, this, Duration.ofMinutes(1));
 
         Throwable failure = assertThrows(ExecutionException.class, result::get).getCause();
         assertEquals(ErrorCode.UNAVAILABLE, ((HotshardException) failure).getErrorCode());
+    }
+
+    @Test
+    void limitsLookupAndVersionCheckToOneTimeout() {
+        Catalog catalog =
+                createCatalogWithoutPay().withHistory(List.of(new Catalog(this).getSchema()), LegacyResults.NONE);
+        FrontEndSchemas schemas = new FrontEndSchemas(catalog, catalog, CompletableFuture::new);
+        scriptedError = new CallException(ErrorCode.UNKNOWN_FUNCTION, Outcome.NOT_APPLIED, "cause", null, 0);
+        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8), false);
+
+        CompletableFuture<byte[]> result = JsonCallForwarder.fetchResult(call, schemas, this, Duration.ofMillis(100));
+
+        HotshardException error =
+                (HotshardException) assertThrows(ExecutionException.class, () -> result.get(30, TimeUnit.SECONDS))
+                        .getCause();
+        assertEquals(ErrorCode.TIMEOUT, error.getErrorCode());
+        assertEquals(Outcome.UNKNOWN, error.getOutcome());
+        assertEquals(List.of(RequestId.parse(REQUEST_ID)), calledRequestIds);
+    }
+
+    private static Catalog createCatalogWithoutPay() {
+        return new Catalog(new Functions(
+                List.of(), List.of(defineFunction("other").reads((_, _) -> Result.reject(Rejection.SOLD_OUT)))));
     }
 
     @Test
@@ -204,8 +219,11 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         assertRefusal(
                 400,
                 ErrorCode.INVALID_REQUEST_ID,
-                peer.sendRequest("POST /v1/functions/pay", ARGUMENTS, AUTHORIZATION));
-        assertRefusal(401, ErrorCode.UNAUTHENTICATED, peer.sendRequest("POST /v1/functions/missing", ARGUMENTS));
+                peer.sendRequest("POST /v1/functions/pay", ARGUMENTS, AUTHORIZATION, SINGLE_DELIVERY));
+        assertRefusal(
+                401,
+                ErrorCode.UNAUTHENTICATED,
+                peer.sendRequest("POST /v1/functions/missing", ARGUMENTS, SINGLE_DELIVERY));
     }
 
     @ParameterizedTest
@@ -337,7 +355,8 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
 
     private Response postBatch(String body) {
         String call = "{\"function\": \"quote\", \"arguments\": " + ARGUMENTS + "}";
-        Response response = peer.sendRequest("POST /v1/functions", body.replace("CALL", call), AUTHORIZATION);
+        Response response =
+                peer.sendRequest("POST /v1/functions", body.replace("CALL", call), AUTHORIZATION, SINGLE_DELIVERY);
         assertEquals(List.of(), calledRequestIds);
         return response;
     }
@@ -375,13 +394,14 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     }
 
     private Response postFunction(String name, String body, String requestId) {
-        return peer.sendRequest("POST /v1/functions/" + name, body, AUTHORIZATION, "Idempotency-Key: " + requestId);
+        return peer.sendRequest(
+                "POST /v1/functions/" + name, body, AUTHORIZATION, SINGLE_DELIVERY, "Idempotency-Key: " + requestId);
     }
 
     private void assertRefusal(int expectedStatus, ErrorCode expectedCode, Response response) throws IOException {
         assertEquals(expectedStatus, response.status());
         assertEquals(expectedCode.name(), response.parseJson().path("error").asText());
-        assertEquals("UNKNOWN", response.parseJson().path("outcome").asText());
+        assertEquals("NOT_APPLIED", response.parseJson().path("outcome").asText());
         assertEquals(List.of(), calledRequestIds);
     }
 }
