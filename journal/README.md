@@ -32,6 +32,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Stopping a runaway function](design/function-guard.md)
 - [One loan for the rows of many calls](design/group-loans.md)
 - [A hold ends in one transaction](design/hold-expiry.md)
+- [The expiry of home records](design/home-record-expiry.md)
 - [Batches over HTTP](design/http-batches.md)
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
 - [Loans of intervals, and the order of transaction IDs](design/interval-loans.md)
@@ -52,7 +53,6 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Replication: Raft when directories and processes can come back](design/replication.md)
 - [Outcomes of refusals, and the cancellation of requests](design/request-cancellation.md)
 - [Request identity from bytes](design/request-identity.md)
-- [The expiry of home records](design/home-record-expiry.md)
 - [Request results](design/request-results.md)
 - [The row store](design/row-store.md)
 - [One command for a run on many machines](design/scenarios.md)
@@ -72,6 +72,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ## Measurements
 
 - [The load generator and the audit](measurements/benchmark.md)
+- [The history check and the regression scripts after the correctness fixes](measurements/correctness-checks.md)
 - [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
 - [Independent fault tests of deploys and upgrades](measurements/deploy-and-upgrade-faults.md)
 - [An independent check of witnesses, client positions and ID epochs](measurements/disaster-check.md)
