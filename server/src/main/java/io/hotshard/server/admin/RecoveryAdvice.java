@@ -1,5 +1,8 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.recovery.DestroyedNodesPlan;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.List;
@@ -10,7 +13,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Names the one command that resumes all shards which wait for missing nodes. */
+/** Names the commands that resume the shards which wait for missing nodes. */
 public final class RecoveryAdvice {
     private RecoveryAdvice() {}
 
@@ -37,6 +40,16 @@ public final class RecoveryAdvice {
                 : Optional.of("shards wait for nodes " + nodeIds + "; start them with their data, or if that data is"
                         + " permanently lost, run 'hotshard recover --destroyed-nodes "
                         + nodeIds.stream().map(String::valueOf).collect(Collectors.joining(",")) + "'");
+    }
+
+    /** Returns nothing unless the conversion of an earlier release's deployment can be waiting for stopped nodes. */
+    static Optional<String> describeUpgrade(ClusterState state, Map<Integer, NodeStatus> reportsByNodeId) {
+        List<Integer> nodeIds = state.getNodes().stream().filter(NodeRecord::isActive).map(NodeRecord::nodeId).filter(nodeId -> !reportsByNodeId.containsKey(nodeId)).toList();
+        if (nodeIds.isEmpty() || !reportsByNodeId.values().stream().allMatch(NodeStatus::lacksApplication) || Deployment.findInState(state) != null) {
+            return Optional.empty();
+        }
+        return Optional.of(Verdict.UNFINISHED_UPGRADE + nodeIds + ", even if they are declared destroyed; start them, with an empty data directory if their data is"
+                + " lost, or run 'hotshard remove-node' for each once the directory has a leader");
     }
 
     public static List<Integer> listStoppedWitnessNodeIds(

@@ -23,6 +23,13 @@ public record Verdict(Health health, String summary, List<String> problems) {
 
     static final String UNFINISHED_RESTORE = "being restored; if 'hotshard restore' has stopped, run it again";
 
+    static final String UNFINISHED_UPGRADE = "after an upgrade from b3c411d, no function runs without nodes ";
+
+    /** Returns what an upgrade can need besides a recovery. */
+    public Optional<String> findUpgradeAdvice() {
+        return problems.stream().filter(problem -> problem.startsWith(UNFINISHED_UPGRADE)).findFirst();
+    }
+
     /** Returns whether a shard serves nothing until a restore has finished. */
     public boolean hasUnfinishedRestore() {
         return problems.stream().anyMatch(problem -> problem.contains(": " + UNFINISHED_RESTORE));
@@ -45,6 +52,7 @@ public record Verdict(Health health, String summary, List<String> problems) {
     static Verdict judgeCluster(
             List<ShardSummary> shards,
             Optional<String> recoveryAdvice,
+Optional<String> upgradeAdvice,
             List<Integer> nodeIdsWithoutApplication,
             List<String> quarantines) {
         Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);
@@ -57,7 +65,7 @@ public record Verdict(Health health, String summary, List<String> problems) {
         Stream<String> nodeProblems = nodeIdsWithoutApplication.stream()
                 .map(nodeId -> "node " + nodeId + " has yet to get the application, so it neither leads nor forwards"
                         + " calls; if this lasts, see its log");
-        List<String> problems = Stream.of(shardProblems, recoveryAdvice.stream(), nodeProblems, quarantines.stream())
+        List<String> problems = Stream.of(shardProblems, recoveryAdvice.stream(), upgradeAdvice.stream(), nodeProblems, quarantines.stream())
                 .flatMap(Function.identity())
                 .toList();
         if (shardHealth.isFullyReplicated() && !nodeIdsWithoutApplication.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.hotshard.server.upgrade;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -100,6 +102,23 @@ class ReleasedDataTest {
             waitUntilEqual(List.of(), this::readOpenLoanMetrics);
         } finally {
             cluster.close();
+        }
+    }
+
+    @Test
+    void namesNodeThatUpgradeOfFirstReleaseNeeds(@TempDir Path directory) throws Exception {
+        ReleasedCluster.unpackArchive("b3c411d/ticketing", directory);
+        try (TestCluster upgraded = new TestCluster(directory)) {
+            for (int nodeId = 1; nodeId < upgraded.file.nodes().size(); nodeId++) {
+                upgraded.startNode(nodeId);
+            }
+            String advice = upgraded.waitForStatus(status -> !status.shards().isEmpty()).verdict().findUpgradeAdvice().orElse("");
+            assertTrue(advice.contains("nodes [0]") && advice.contains("remove-node"), advice);
+
+            upgraded.startAllNodes();
+            upgraded.waitForStatus(status -> status.healthy());
+            upgraded.stopNode(0);
+            assertEquals(Optional.empty(), upgraded.admin.surveyCluster().status().verdict().findUpgradeAdvice());
         }
     }
 
