@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.backup.BackupMessage;
@@ -232,8 +233,8 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     /** Sets the nodes whose agents record this shard's committed position. Call it first before the first poll. */
-    public void setWitnessNodeIds(List<Integer> nodeIds) {
-        witnesses.setNodeIds(nodeIds);
+    public void setWitnesses(WitnessSelection selection) {
+        witnesses.setSelection(selection);
     }
 
     public void receiveWitnessReply(int nodeId, WitnessReply reply) {

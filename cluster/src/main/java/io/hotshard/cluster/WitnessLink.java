@@ -1,27 +1,33 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.cluster.tree.ControlMessage.PositionReport;
 import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.engine.history.Witnesses;
 import io.hotshard.protocol.PeerNetwork;
 import java.util.List;
 
-/** Carries a replica's reports to the agents of its shard's witnesses. It has none until {@link #setNodeIds}. */
+/** Carries a replica's reports to the agents of its shard's witnesses. It has none until {@link #setSelection}. */
 final class WitnessLink implements Witnesses {
     private final PeerNetwork network;
-    private List<Integer> nodeIds = List.of();
+    private WitnessSelection selection = WitnessSelection.NONE;
 
     WitnessLink(PeerNetwork network) {
         this.network = network;
     }
 
-    void setNodeIds(List<Integer> newNodeIds) {
-        nodeIds = newNodeIds;
+    void setSelection(WitnessSelection newSelection) {
+        selection = newSelection;
     }
 
     @Override
     public List<Integer> getNodeIds() {
-        return nodeIds;
+        return selection.nodeIds();
+    }
+
+    @Override
+    public List<Integer> getFormerNodeIds() {
+        return selection.formerNodeIds();
     }
 
     @Override

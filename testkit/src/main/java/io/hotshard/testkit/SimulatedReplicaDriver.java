@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
@@ -153,7 +154,7 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         loadedReplica = replica;
         if (!cluster.getOptions().runsAgents()) {
             // Witnesses are agents.
-            replica.setWitnessNodeIds(List.of());
+            replica.setWitnesses(WitnessSelection.NONE);
         }
         replica.joinLeaderThread(node.getLeaderThread());
         host.countOpening();

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardEnvironment;
@@ -223,10 +224,10 @@ public final class NodeAgent {
         for (int shardId : replicas.getOpenShardIds()) {
             ShardRecord shard = state.findShard(shardId);
             Directory directory = state.getDirectory();
-            List<Integer> witnessNodeIds = witnessSelector.selectNodeIds(shardId);
+            WitnessSelection witnesses = witnessSelector.selectWitnesses(shardId);
             operationInProgress |= shard != null && (shard.hasOperation() || isMoveDestination(shardId));
             host.submitToReplica(shardId, replica -> {
-                directReplica(replica, shard, directory, witnessNodeIds);
+                directReplica(replica, shard, directory, witnesses);
                 ShardStatus status = replica.getStatus();
                 host.executeTask(() -> {
                     reports.addStatus(status, state, getTimeMs());
@@ -239,13 +240,13 @@ public final class NodeAgent {
 
     /** Runs on the replica's thread. Only a leader acts, and repeating an order has no further effect. */
     private static void directReplica(
-            ShardReplica replica, @Nullable ShardRecord shard, Directory directory, List<Integer> witnessNodeIds) {
+            ShardReplica replica, @Nullable ShardRecord shard, Directory directory, WitnessSelection witnesses) {
         if (shard == null) {
             return;
         }
         if (!shard.isDirectory()) {
             replica.updateDirectory(directory);
-            replica.setWitnessNodeIds(witnessNodeIds);
+            replica.setWitnesses(witnesses);
         }
         // A finished change is repeated too, since a restored shard can have lost it.
         if (shard.replicas().version() > 0) {

@@ -33,7 +33,7 @@ public record ReplicaFactory(int nodeId, ClusterState initialState, Catalog cata
         ShardReplica replica =
                 ShardReplica.open(nodeId, shardId, initialState.getDirectory(), catalog, options, environment);
         replica.updateDirectory(state.getDirectory());
-        replica.setWitnessNodeIds(new WitnessSelector(state).selectNodeIds(shardId));
+        replica.setWitnesses(new WitnessSelector(state).selectWitnesses(shardId));
         return replica;
     }
 

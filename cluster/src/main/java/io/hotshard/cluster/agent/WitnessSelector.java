@@ -1,5 +1,9 @@
 package io.hotshard.cluster.agent;
 
+import java.util.ArrayList;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import java.util.Comparator;
@@ -16,20 +20,33 @@ final class WitnessSelector {
     private static final int MAX_WITNESS_COUNT = 8;
 
     private final ClusterState state;
-    private final Map<Integer, List<Integer>> nodeIdsByShardId = new HashMap<>();
+    private final Map<Integer, WitnessSelection> selectionsByShardId = new HashMap<>();
 
     WitnessSelector(ClusterState state) {
         this.state = state;
     }
 
-    List<Integer> selectNodeIds(int shardId) {
-        return nodeIdsByShardId.computeIfAbsent(
-                shardId,
-                _ -> state.getNodes().stream()
-                        .filter(NodeRecord::isActive)
-                        .map(NodeRecord::nodeId)
-                        .sorted(Comparator.comparingInt(nodeId -> Hashing.hash(Hashing.compoundKey(shardId, nodeId))))
-                        .limit(MAX_WITNESS_COUNT)
-                        .toList());
+    WitnessSelection selectWitnesses(int shardId) {
+        return selectionsByShardId.computeIfAbsent(shardId, this::computeSelection);
+    }
+
+    /** Nodes are added in the order of their IDs, so one was never a witness if enough earlier active nodes outrank it. */
+    private WitnessSelection computeSelection(int shardId) {
+        NavigableSet<Integer> nodeIds = new TreeSet<>(Comparator.<Integer>comparingInt(nodeId -> Hashing.hash(Hashing.compoundKey(shardId, nodeId))).thenComparing(Comparator.naturalOrder()));
+        List<Integer> formerNodeIds = new ArrayList<>();
+        for (NodeRecord node : state.getNodes()) {
+            if (node.isRemoved() || nodeIds.headSet(node.nodeId()).size() == MAX_WITNESS_COUNT) {
+                continue;
+            }
+            if (node.isActive()) {
+                nodeIds.add(node.nodeId());
+            } else {
+                formerNodeIds.add(node.nodeId());
+            }
+            if (nodeIds.size() > MAX_WITNESS_COUNT) {
+                formerNodeIds.add(nodeIds.removeLast());
+            }
+        }
+        return new WitnessSelection(List.copyOf(nodeIds), List.copyOf(formerNodeIds));
     }
 }

@@ -187,7 +187,7 @@ public final class WitnessCheck {
     /** Must follow each release of committed batches, so that a witness learns of a commit when its clients do. */
     public void sendDueReports(long directoryVersion, long nowNs) {
         if (localHistory.isTermStarted()) {
-            reporter.sendDueReports(state == CHECKED, directoryVersion, nowNs);
+            reporter.sendDueReports(state, directoryVersion, nowNs);
         }
     }
 
@@ -205,7 +205,9 @@ public final class WitnessCheck {
     private boolean canEndWait(long directoryVersion, long nowNs) {
         boolean areRangesConfirmed = directoryVersion >= minDirectoryVersion && awaitedShardIds.isEmpty();
         if (areRangesConfirmed && listAwaitedNodeIds().isEmpty()) {
-            return true;
+            // Nodes that were added since the shard last served can have displaced every witness that has a record.
+            return witnesses.getFormerNodeIds().stream().allMatch(nodeId -> reporter.hasAnswered(nodeId) || destroyedNodeIds.contains(nodeId))
+                    || nowNs - startNs >= OPTIONAL_REPLY_TIMEOUT_NS;
         }
         return nowNs - startNs >= OPTIONAL_REPLY_TIMEOUT_NS
                 && (state == NEW_HISTORY || (areRangesConfirmed && hasContinuousWitness()));

@@ -56,7 +56,8 @@ final class WitnessReporter {
         }
     }
 
-    void sendDueReports(boolean isChecked, long directoryVersion, long nowNs) {
+    void sendDueReports(WitnessCheckState state, long directoryVersion, long nowNs) {
+        boolean isChecked = state == WitnessCheckState.CHECKED;
         long lastId = localHistory.getCommittedLastId();
         boolean hasChanged = lastId != reportedLastId || isChecked != reportedIsChecked;
         boolean isDue = hasChanged ? nowNs >= budgetTimeNs : nowNs >= nextIdleReportNs;
@@ -73,6 +74,13 @@ final class WitnessReporter {
         for (int nodeId : witnesses.getNodeIds()) {
             if (isDue || needsReply(nodeId)) {
                 sendReport(nodeId, isChecked, directoryVersion);
+            }
+        }
+        if (state == WitnessCheckState.AWAITING_WITNESSES) {
+            for (int nodeId : witnesses.getFormerNodeIds()) {
+                if (!hasAnswered(nodeId)) {
+                    sendReport(nodeId, isChecked, directoryVersion);
+                }
             }
         }
     }

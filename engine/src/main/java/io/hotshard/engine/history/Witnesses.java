@@ -6,6 +6,9 @@ import java.util.List;
 public interface Witnesses {
     List<Integer> getNodeIds();
 
+    /** See {@link WitnessSelection#formerNodeIds}. */
+    List<Integer> getFormerNodeIds();
+
     /** The report can be lost, delayed or duplicated. */
     void sendReport(int nodeId, WitnessReport report);
 }

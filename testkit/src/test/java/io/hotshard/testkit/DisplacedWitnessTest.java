@@ -1,0 +1,81 @@
+package io.hotshard.testkit;
+
+import java.util.HashMap;
+import java.util.Map;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.engine.history.WitnessStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Added nodes displace the only witness that has no replica of the shard, and first start while the shard is down. */
+final class DisplacedWitnessTest {
+    private static final int SHARD_ID = 0;
+    private static final int NODE_COUNT = 4;
+    private static final int SPARE_NODE_COUNT = 40;
+    private static final int SETTLING_MS = 5_000;
+
+    @AutoClose
+    private final RestorableCluster test = new RestorableCluster(1, NODE_COUNT, SPARE_NODE_COUNT, 1, false);
+
+    private final List<Integer> shardNodeIds = test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds();
+    private final int witnessNodeId = IntStream.range(0, NODE_COUNT).filter(nodeId -> !shardNodeIds.contains(nodeId)).findFirst().orElseThrow();
+
+    @Test
+    void detectsLossThatOnlyFormerWitnessKnows() {
+        test.incrementCounter(1, 1);
+        List<DiskImage> copies = test.copyDisks();
+        test.incrementCounter(1, 1);
+        displaceWitnessAndStopShard();
+
+        for (int nodeId : shardNodeIds) {
+            // With the copy's cluster state, the leader could still take the former witness for a present one.
+            Map<String, byte[]> agentFiles = new HashMap<>(getNode(nodeId).copyDisk().agentFiles());
+            agentFiles.keySet().removeIf(name -> name.contains("positions"));
+            test.restoreNode(nodeId, new DiskImage(copies.get(nodeId).replicasByShardId(), agentFiles));
+        }
+        test.cluster.runFor(SETTLING_MS);
+
+        assertEquals(List.of(witnessNodeId), getStatus().history().witnesses().conflictingNodeIds());
+        assertTrue(getStatus().history().witnesses().suspended());
+    }
+
+    @Test
+    void resumesWithoutStoppedFormerWitness() {
+        test.incrementCounter(1, 1);
+        displaceWitnessAndStopShard();
+        getNode(witnessNodeId).crashProcess(false);
+
+        shardNodeIds.forEach(nodeId -> getNode(nodeId).startProcess());
+        test.cluster.runFor(SETTLING_MS);
+
+        assertFalse(getStatus().witnessNodeIds().contains(witnessNodeId));
+        assertEquals(WitnessStatus.NONE, getStatus().history().witnesses());
+        assertEquals(2, test.incrementCounter(1, 1));
+    }
+
+    private void displaceWitnessAndStopShard() {
+        int nodeCount = NODE_COUNT;
+        for (; getStatus().witnessNodeIds().contains(witnessNodeId); nodeCount++) {
+            getNode(nodeCount).crashProcess(false);
+            assertEquals("", test.runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeCount, nodeCount, true))));
+        }
+        shardNodeIds.forEach(nodeId -> getNode(nodeId).crashProcess(false));
+        IntStream.range(NODE_COUNT, nodeCount).forEach(nodeId -> getNode(nodeId).startProcess());
+        test.cluster.runFor(SETTLING_MS);
+    }
+
+    private SimulatedNode getNode(int nodeId) {
+        return test.cluster.getNodes().get(nodeId);
+    }
+
+    private ShardStatus getStatus() {
+        return test.cluster.getShard(SHARD_ID).findLeader().findStatus();
+    }
+}
