@@ -84,6 +84,20 @@ and then returned still won, and left the cluster without an application, since 
 revision to the directory's version. Ignoring the records of removed nodes would not cover the copies that a starting node asks its initial peers for.
 Raising the revision without the refusal would let a later jar run on a surviving shard that the lost one has written.
 
+**A superseded jar looked new.** A release continued the history of the running one, which lacks a jar that was only staged. Once emptied, that jar's node
+deployed it over its successor. ⚠ `Deployment.stagedIds` now keeps such IDs until the next release's history has them. Reading the staged release's history
+was rejected: a lost upload would then block the release that repairs it. Letting no emptied node propose would stop new machines from bringing a new jar.
+
+**`remove-node` ended a recovery too early.** The leaving nodes returned with a shard that had run a lost version 1, and it then ran an incompatible version 1.
+⚠ A recovery now waits for leaving nodes too. Only a removed node is sure to have no replica.
+
+**Two cases stay open**, and are known issues. Both need the loss of a majority of the directory's disks, but their causes differ.
+
+- The directory has no witnesses, so it takes a restore of all its voters for a power loss. Treating each such start as a recovery would
+  refuse `deploy` and `isolate` after every power loss that leaves any node dead.
+- The directory adopts a lost deploy before a second node has its jar. Adopting it as staged would issue revisions that can hide a later lost deploy of
+  another node. That needs lost deployments to be ordered by their versions, and was not built.
+
 ## Later work
 
 A rollback needs one more `Release` in the record; `listBlobs` then keeps its jar. Paused functions can be a field that changes like

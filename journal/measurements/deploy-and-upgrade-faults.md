@@ -29,3 +29,5 @@ Each scenario passes with its fix. See [application-authority.md](../design/appl
 - `remove-node` ends the directory's recovery at once. If the leaving nodes return with a shard that ran the lost deploy, it needs deploys up to that version.
 - A node that returns with a lost deploy during a recovery, and dies before a peer has its jar, leaves the cluster without an application.
 - A configured jar that was superseded while staged is not in the history, so its node proposes it again once it is emptied.
+
+All four were [run later](check-of-deploy-and-witness-fixes.md).

@@ -1,5 +1,8 @@
 package io.hotshard.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.Application;
@@ -116,6 +119,51 @@ final class DeploymentScenarioTest {
     }
 
     @Test
+    void ignoresSupersededJarOfEmptiedNode() {
+        startCluster();
+        restartWithJar(0, SECOND_JAR);
+        cluster.getEvents().runUntil(() -> Deployment.findInState(cluster.getLatestState()).staged().version() == 1, TIMEOUT_MS, () -> "node 0 has not staged its jar");
+        // The phase waits for a crashed node until that counts as dead.
+        getNode(2).crashProcess(true);
+        restartWithJar(1, THIRD_JAR);
+        cluster.runFor(TIMEOUT_MS);
+        getNode(2).startProcess();
+        deploys.waitUntilDeployed();
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+        assertEquals(2, getVersion(0));
+        assertEquals(1, deploys.getChecker().getDeployCount(), "version 1 must not have run");
+        SimulatedJar expectedJar = deploys.getRunningJar();
+
+        restartWithDisk(expectedJar.equals(THIRD_JAR) ? 0 : 1, DiskImage.EMPTY);
+        deploys.waitUntilDeployed();
+
+        assertEquals(expectedJar, deploys.getRunningJar());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the directory adopts a lost deploy before a second node has its jar", withExceptions = AssertionFailedError.class)
+    void keepsApplicationIfOnlyNodeWithLostDeployCrashes() throws IOException {
+        startCluster();
+        int intactNodeId = NODE_COUNT - 1;
+        List<DiskImage> copies = cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+        deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
+        cluster.runFor(TIMEOUT_MS);
+        cluster.getNodes().forEach(node -> node.crashProcess(false));
+        IntStream.range(0, intactNodeId).forEach(nodeId -> restartWithDisk(nodeId, copies.get(nodeId)));
+        cluster.runFor(TIMEOUT_MS);
+
+        getNode(intactNodeId).startProcess();
+        cluster.getEvents().runUntil(
+                () -> IntStream.range(0, intactNodeId).anyMatch(nodeId -> Deployment.findInState(getNode(nodeId).getState()).staged().version() > 0),
+                TIMEOUT_MS,
+                () -> "no other node has learned of the lost deploy");
+        getNode(intactNodeId).crashProcess(false);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertNotEquals(NO_VERSION, getVersion(0));
+    }
+
+    @Test
     void ignoresConfiguredJarsAfterDeployCommand() throws IOException {
         startCluster();
         deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
@@ -134,9 +182,7 @@ final class DeploymentScenarioTest {
         deploys.waitUntilDeployed();
         cluster.waitUntilHealthy(TIMEOUT_MS);
 
-        getNode(1).crashProcess(true);
-        getNode(1).restoreDisk(DiskImage.EMPTY);
-        getNode(1).startProcess();
+        restartWithDisk(1, DiskImage.EMPTY);
 
         assertEquals(NO_VERSION, getVersion(1));
         deploys.waitUntilDeployed();
@@ -168,9 +214,7 @@ final class DeploymentScenarioTest {
         startCluster();
 
         deploys.setConfiguredJar(1, SECOND_JAR);
-        getNode(1).crashProcess(true);
-        getNode(1).restoreDisk(DiskImage.EMPTY);
-        getNode(1).startProcess();
+        restartWithDisk(1, DiskImage.EMPTY);
         deploys.waitUntilDeployed();
         assertEquals(THIRD_JAR, deploys.getRunningJar());
 
@@ -196,6 +240,12 @@ final class DeploymentScenarioTest {
     private void restartWithJar(int nodeId, SimulatedJar jar) {
         deploys.setConfiguredJar(nodeId, jar);
         getNode(nodeId).crashProcess(false);
+        getNode(nodeId).startProcess();
+    }
+
+    private void restartWithDisk(int nodeId, DiskImage image) {
+        getNode(nodeId).crashProcess(true);
+        getNode(nodeId).restoreDisk(image);
         getNode(nodeId).startProcess();
     }
 

@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.RestorableCluster.getPartition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -83,10 +85,10 @@ final class DirectoryRecoveryTest {
     @Test
     void stagesNoReleaseAfterRecoveryUntilAllNodesHaveReported() throws IOException {
         Release lostRelease = createRelease(1, new SimulatedJar("a", 0));
-        Deployment initial = loseDeployInRecovery(lostRelease);
+        addReservedNodes();
+        loseDeployInRecovery(lostRelease);
 
-        String refusal = storeDeployment(initial.stageRelease(createRelease(1, new SimulatedJar("b", 0))));
-        assertTrue(refusal.contains("nodes " + ADDED_NODE_IDS), refusal);
+        assertDeployIsRefused();
 
         startAddedNodes();
         test.recoverUntilSettled();
@@ -95,7 +97,35 @@ final class DirectoryRecoveryTest {
     }
 
     @Test
+    void restoresLostDeployOfLeavingNodesThatStillHaveShard() throws IOException {
+        addReservedNodes();
+        isolatePartition(0);
+        Release lostRelease = createRelease(1, new SimulatedJar("a", 0));
+        loseDeployInRecovery(lostRelease);
+        for (int nodeId : ADDED_NODE_IDS) {
+            assertEquals("", test.runCommand(new Command.RemoveNode(nodeId)));
+        }
+
+        assertDeployIsRefused();
+
+        startAddedNodes();
+        test.waitUntil(() -> Deployment.findInState(test.cluster.getNodes().getFirst().getState()).engines().equals(lostRelease));
+        test.cluster.runFor(1000);
+        assertEquals("", storeDeployment(getDeployment().stageRelease(createRelease(2, new SimulatedJar("a", 1)))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the directory has no witnesses, so it takes a restore for a power loss", withExceptions = AssertionFailedError.class)
+    void stagesNoReleaseAfterRestoreOfAllVotersUntilAllNodesHaveReported() throws IOException {
+        addReservedNodes();
+        assertEquals("", storeDeployment(loseDeployInRestore(createRelease(1, new SimulatedJar("a", 0)))));
+
+        assertDeployIsRefused();
+    }
+
+    @Test
     void ignoresLostDeployOfRemovedNodes() throws IOException {
+        addReservedNodes();
         Deployment initial = loseDeployInRecovery(createRelease(1, new SimulatedJar("a", 0)));
         for (int nodeId : ADDED_NODE_IDS) {
             assertEquals("", test.runCommand(new Command.RemoveNode(nodeId)));
@@ -120,8 +150,7 @@ final class DirectoryRecoveryTest {
     }
 
     /** Leaves lostRelease only in the caches of the stopped added nodes, and returns the directory's deployment. */
-    private Deployment loseDeployInRecovery(Release lostRelease) throws IOException {
-        addReservedNodes();
+    private Deployment loseDeployInRestore(Release lostRelease) throws IOException {
         List<DiskImage> backup = test.copyDisks();
         Deployment initial = Deployment.createRunning(1, createRelease(0, SimulatedJar.INITIAL), null);
         assertEquals("", storeDeployment(initial));
@@ -130,11 +159,21 @@ final class DirectoryRecoveryTest {
         test.cluster.runFor(1000);
 
         restoreInitialNodes(backup);
+        return initial;
+    }
+
+    private Deployment loseDeployInRecovery(Release lostRelease) throws IOException {
+        Deployment initial = loseDeployInRestore(lostRelease);
         List.of(0, 3, 4).forEach(nodeId -> test.restoreNode(nodeId, DiskImage.EMPTY));
         test.cluster.runFor(1000);
         test.cluster.getShard(DirectoryShard.SHARD_ID).forceRecovery();
         assertEquals("", storeDeployment(initial));
         return initial;
+    }
+
+    private void assertDeployIsRefused() throws IOException {
+        String refusal = storeDeployment(getDeployment().stageRelease(createRelease(1, new SimulatedJar("b", 0))));
+        assertTrue(refusal.contains("nodes " + ADDED_NODE_IDS), refusal);
     }
 
     private static Release createRelease(long version, SimulatedJar jar) throws IOException {

@@ -128,9 +128,10 @@ public final class ClusterView {
         recovering = value;
     }
 
+    /** Includes leaving nodes, whose replicas can still return with the effects of lost records. */
     List<Integer> findUnresponsiveNodeIds(ClusterState state) {
         return state.getNodes().stream()
-                .filter(node -> node.isActive() && !isLive(node.nodeId()))
+                .filter(node -> !node.isRemoved() && !isLive(node.nodeId()))
                 .map(NodeRecord::nodeId)
                 .toList();
     }

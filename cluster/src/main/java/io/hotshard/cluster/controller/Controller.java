@@ -218,7 +218,7 @@ public final class Controller {
     }
 
     /**
-     * Returns whether all active nodes have accepted a version of this controller, which each does only if that lacks
+     * Returns whether all nodes have accepted a version of this controller, which each does only if that lacks
      * none of its cached records.
      */
     private boolean tryFinishRecovery(Plan plan) {

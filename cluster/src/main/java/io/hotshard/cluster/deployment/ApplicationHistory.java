@@ -42,6 +42,10 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
                 next.schemas.indexOf(application.schema()));
     }
 
+    ApplicationHistory addConfiguredIds(List<String> applicationIds) {
+        return new ApplicationHistory(schemas, appendAbsent(configuredIds, applicationIds));
+    }
+
     private static <T> List<T> appendAbsent(List<T> elements, List<T> newElements) {
         return Stream.concat(elements.stream(), newElements.stream()).distinct().toList();
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param engines the release that the shards run
  * @param frontEnds the release whose functions the HTTP front ends offer
  * @param legacyVersions the applications that ran before the upgrade to this format, until their results expire
+ * @param stagedIds the configured applications that were staged after engines, whose history therefore lacks them
  */
 public record Deployment(
         int formatVersion,
@@ -25,7 +26,7 @@ public record Deployment(
         Release staged,
         Release engines,
         Release frontEnds,
-        @Nullable Blob legacyVersions) {
+        @Nullable Blob legacyVersions, List<String> stagedIds) {
     public static final String SETTING_NAME = "application";
 
     private static final int FORMAT_VERSION = 3;
@@ -46,7 +47,7 @@ public record Deployment(
     }
 
     public static Deployment createRunning(long revision, Release release, @Nullable Blob legacyVersions) {
-        return new Deployment(FORMAT_VERSION, revision, release, release, release, legacyVersions);
+        return new Deployment(FORMAT_VERSION, revision, release, release, release, legacyVersions, List.of());
     }
 
     /** Returns the deployment of a new cluster. All its nodes derive an equal one from their configuration. */
@@ -96,6 +97,11 @@ public record Deployment(
                 .toList();
     }
 
+    /** Returns the history that the next release continues. It names superseded applications, so that no node proposes them again. */
+    public ApplicationHistory readHistory(Blob.PartReader reader) throws IOException {
+        return engines.readHistory(reader).addConfiguredIds(stagedIds);
+    }
+
     /** release replaces a staged one that has never run. The caller has checked it against the history of engines. */
     public Deployment stageRelease(Release release) {
         return stageRelease(release, legacyVersions);
@@ -105,24 +111,27 @@ public record Deployment(
         if (release.version() != getNextVersion()) {
             throw new IllegalStateException("version=" + release.version() + " does not follow staged=" + staged);
         }
-        return new Deployment(formatVersion, revision + 1, release, engines, frontEnds, newLegacyVersions);
+        List<String> newStagedIds = release.origin() == Origin.CONFIGURATION
+                ? Stream.concat(stagedIds.stream(), Stream.of(release.applicationId())).distinct().toList()
+                : stagedIds;
+        return new Deployment(formatVersion, revision + 1, release, engines, frontEnds, newLegacyVersions, newStagedIds);
     }
 
     public Deployment advancePhase() {
         return switch (getPhase()) {
-            case STAGING -> new Deployment(formatVersion, revision + 1, staged, staged, frontEnds, legacyVersions);
+            case STAGING -> new Deployment(formatVersion, revision + 1, staged, staged, frontEnds, legacyVersions, List.of());
             case SWITCHING_SHARDS -> createRunning(revision + 1, engines, legacyVersions);
             case RUNNING -> throw new IllegalStateException("revision=" + revision + " has no deploy in progress");
         };
     }
 
     public Deployment replaceLegacyVersions(@Nullable Blob newLegacyVersions) {
-        return new Deployment(formatVersion, revision + 1, staged, engines, frontEnds, newLegacyVersions);
+        return new Deployment(formatVersion, revision + 1, staged, engines, frontEnds, newLegacyVersions, stagedIds);
     }
 
     public Deployment raiseRevision(long minRevision) {
         return new Deployment(
-                formatVersion, Math.max(revision + 1, minRevision), staged, engines, frontEnds, legacyVersions);
+                formatVersion, Math.max(revision + 1, minRevision), staged, engines, frontEnds, legacyVersions, stagedIds);
     }
 
     private static boolean isOrdered(Release older, Release newer) {

@@ -151,7 +151,7 @@ public final class DeploymentAgent {
     }
 
     /**
-     * An application that the cluster has run before is a rollback only on a node whose configuration had the newest
+     * An application that the cluster has staged before is a rollback only on a node whose configuration had the newest
      * one. Any other node with it is merely behind. The history from an earlier release can be incomplete, so in such a
      * cluster a node must know its previous application to detect a replacement.
      */
@@ -159,15 +159,12 @@ public final class DeploymentAgent {
         return current.staged().origin() == Origin.CONFIGURATION
                 && (initialDeployment != null || previousConfiguredId != null)
                 && (current.staged().applicationId().equals(previousConfiguredId)
-                        || !current.engines()
-                                .readHistory(host::readPart)
-                                .configuredIds()
-                                .contains(configured.id()));
+                        || !current.readHistory(host::readPart).configuredIds().contains(configured.id()));
     }
 
     private void proposeConfiguredApplication(Deployment current) throws IOException, IncompatibleApplicationException {
         Release running = current.engines();
-        ApplicationHistory history = running.readHistory(host::readPart);
+        ApplicationHistory history = current.readHistory(host::readPart);
         // A release decides what its bundled application no longer has.
         boolean allowRemovals = configured.jar() == null && running.jar() == null;
         String problems = history.describeProblems(

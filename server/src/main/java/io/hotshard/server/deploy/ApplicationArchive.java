@@ -129,7 +129,7 @@ public final class ApplicationArchive {
             nodes.uploadPart(readPart(digest));
         }
         Release running = deployment.engines();
-        ApplicationHistory runningHistory = running.readHistory(nodes::fetchPart);
+        ApplicationHistory runningHistory = deployment.readHistory(nodes::fetchPart);
         ApplicationDescriptor application = contents.jar() != null
                 ? loadJar(contents.jar())
                 : new ApplicationDescriptor(
