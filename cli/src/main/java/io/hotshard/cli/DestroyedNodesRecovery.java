@@ -64,7 +64,8 @@ final class DestroyedNodesRecovery {
                 "Not resumed: " + StatusReport.formatShardName(shard.shardId()) + ": " + shard.problem()));
         Optional<String> upgradeAdvice = survey.status().verdict().findUpgradeAdvice();
         RecoveryAdvice.describeCommand(stoppedShards, survey.reportsByNodeId())
-                .ifPresent(advice -> output.println(upgradeAdvice.map(text -> "Note that " + text).orElse("These " + advice)));
+                .ifPresent(advice -> output.println(
+                        upgradeAdvice.map(text -> "Note that " + text).orElse("These " + advice)));
         printMissingMajorities(stoppedShards, survey, output);
         return stoppedShards.isEmpty();
     }

@@ -1,6 +1,5 @@
 package io.hotshard.cluster;
 
-import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.backup.BackupMessage;
@@ -14,6 +13,7 @@ import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.WitnessReply;
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;

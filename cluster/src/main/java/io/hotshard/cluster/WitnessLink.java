@@ -1,8 +1,8 @@
 package io.hotshard.cluster;
 
-import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.cluster.tree.ControlMessage.PositionReport;
 import io.hotshard.engine.history.WitnessReport;
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.engine.history.Witnesses;
 import io.hotshard.protocol.PeerNetwork;
 import java.util.List;

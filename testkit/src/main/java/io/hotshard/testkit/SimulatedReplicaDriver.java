@@ -1,12 +1,12 @@
 package io.hotshard.testkit;
 
-import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.cluster.node.ReplicaLifecycle;
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.ReplicaFilesRemovedException;
@@ -16,7 +16,6 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

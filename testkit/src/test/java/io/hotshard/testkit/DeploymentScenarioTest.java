@@ -1,9 +1,7 @@
 package io.hotshard.testkit;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
@@ -18,6 +16,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 final class DeploymentScenarioTest {
     private static final int NODE_COUNT = 7;
@@ -122,7 +122,14 @@ final class DeploymentScenarioTest {
     void ignoresSupersededJarOfEmptiedNode() {
         startCluster();
         restartWithJar(0, SECOND_JAR);
-        cluster.getEvents().runUntil(() -> Deployment.findInState(cluster.getLatestState()).staged().version() == 1, TIMEOUT_MS, () -> "node 0 has not staged its jar");
+        cluster.getEvents()
+                .runUntil(
+                        () -> Deployment.findInState(cluster.getLatestState())
+                                        .staged()
+                                        .version()
+                                == 1,
+                        TIMEOUT_MS,
+                        () -> "node 0 has not staged its jar");
         // The phase waits for a crashed node until that counts as dead.
         getNode(2).crashProcess(true);
         restartWithJar(1, THIRD_JAR);
@@ -141,11 +148,14 @@ final class DeploymentScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the directory adopts a lost deploy before a second node has its jar", withExceptions = AssertionFailedError.class)
+    @ExpectedToFail(
+            value = "the directory adopts a lost deploy before a second node has its jar",
+            withExceptions = AssertionFailedError.class)
     void keepsApplicationIfOnlyNodeWithLostDeployCrashes() throws IOException {
         startCluster();
         int intactNodeId = NODE_COUNT - 1;
-        List<DiskImage> copies = cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+        List<DiskImage> copies =
+                cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
         deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
         cluster.runFor(TIMEOUT_MS);
         cluster.getNodes().forEach(node -> node.crashProcess(false));
@@ -153,10 +163,16 @@ final class DeploymentScenarioTest {
         cluster.runFor(TIMEOUT_MS);
 
         getNode(intactNodeId).startProcess();
-        cluster.getEvents().runUntil(
-                () -> IntStream.range(0, intactNodeId).anyMatch(nodeId -> Deployment.findInState(getNode(nodeId).getState()).staged().version() > 0),
-                TIMEOUT_MS,
-                () -> "no other node has learned of the lost deploy");
+        cluster.getEvents()
+                .runUntil(
+                        () -> IntStream.range(0, intactNodeId)
+                                .anyMatch(nodeId ->
+                                        Deployment.findInState(getNode(nodeId).getState())
+                                                        .staged()
+                                                        .version()
+                                                > 0),
+                        TIMEOUT_MS,
+                        () -> "no other node has learned of the lost deploy");
         getNode(intactNodeId).crashProcess(false);
         cluster.runFor(TIMEOUT_MS);
 

@@ -1,7 +1,5 @@
 package io.hotshard.testkit;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.RestorableCluster.getPartition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The directory loses versions that only the caches of stopped nodes have. */
 final class DirectoryRecoveryTest {
@@ -109,13 +109,18 @@ final class DirectoryRecoveryTest {
         assertDeployIsRefused();
 
         startAddedNodes();
-        test.waitUntil(() -> Deployment.findInState(test.cluster.getNodes().getFirst().getState()).engines().equals(lostRelease));
+        test.waitUntil(
+                () -> Deployment.findInState(test.cluster.getNodes().getFirst().getState())
+                        .engines()
+                        .equals(lostRelease));
         test.cluster.runFor(1000);
         assertEquals("", storeDeployment(getDeployment().stageRelease(createRelease(2, new SimulatedJar("a", 1)))));
     }
 
     @Test
-    @ExpectedToFail(value = "the directory has no witnesses, so it takes a restore for a power loss", withExceptions = AssertionFailedError.class)
+    @ExpectedToFail(
+            value = "the directory has no witnesses, so it takes a restore for a power loss",
+            withExceptions = AssertionFailedError.class)
     void stagesNoReleaseAfterRestoreOfAllVotersUntilAllNodesHaveReported() throws IOException {
         addReservedNodes();
         assertEquals("", storeDeployment(loseDeployInRestore(createRelease(1, new SimulatedJar("a", 0)))));

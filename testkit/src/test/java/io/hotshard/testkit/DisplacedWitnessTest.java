@@ -1,7 +1,5 @@
 package io.hotshard.testkit;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.engine.history.WitnessStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -24,8 +24,12 @@ final class DisplacedWitnessTest {
     @AutoClose
     private final RestorableCluster test = new RestorableCluster(1, NODE_COUNT, SPARE_NODE_COUNT, 1, false);
 
-    private final List<Integer> shardNodeIds = test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds();
-    private final int witnessNodeId = IntStream.range(0, NODE_COUNT).filter(nodeId -> !shardNodeIds.contains(nodeId)).findFirst().orElseThrow();
+    private final List<Integer> shardNodeIds =
+            test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds();
+    private final int witnessNodeId = IntStream.range(0, NODE_COUNT)
+            .filter(nodeId -> !shardNodeIds.contains(nodeId))
+            .findFirst()
+            .orElseThrow();
 
     @Test
     void detectsLossThatOnlyFormerWitnessKnows() {
@@ -36,7 +40,8 @@ final class DisplacedWitnessTest {
 
         for (int nodeId : shardNodeIds) {
             // With the copy's cluster state, the leader could still take the former witness for a present one.
-            Map<String, byte[]> agentFiles = new HashMap<>(getNode(nodeId).copyDisk().agentFiles());
+            Map<String, byte[]> agentFiles =
+                    new HashMap<>(getNode(nodeId).copyDisk().agentFiles());
             agentFiles.keySet().removeIf(name -> name.contains("positions"));
             test.restoreNode(nodeId, new DiskImage(copies.get(nodeId).replicasByShardId(), agentFiles));
         }
@@ -64,7 +69,10 @@ final class DisplacedWitnessTest {
         int nodeCount = NODE_COUNT;
         for (; getStatus().witnessNodeIds().contains(witnessNodeId); nodeCount++) {
             getNode(nodeCount).crashProcess(false);
-            assertEquals("", test.runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeCount, nodeCount, true))));
+            assertEquals(
+                    "",
+                    test.runCommand(
+                            new Command.AddNode(SimulatedCluster.createNodeRecord(nodeCount, nodeCount, true))));
         }
         shardNodeIds.forEach(nodeId -> getNode(nodeId).crashProcess(false));
         IntStream.range(NODE_COUNT, nodeCount).forEach(nodeId -> getNode(nodeId).startProcess());

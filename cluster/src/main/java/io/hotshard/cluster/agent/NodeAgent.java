@@ -1,6 +1,5 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardEnvironment;
@@ -32,6 +31,7 @@ import io.hotshard.cluster.tree.Uplink;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
+import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.protocol.Directory;
 import java.io.IOException;
 import java.util.HashMap;

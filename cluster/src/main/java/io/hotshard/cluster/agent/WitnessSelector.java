@@ -1,15 +1,15 @@
 package io.hotshard.cluster.agent;
 
-import java.util.ArrayList;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.engine.history.WitnessSelection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.collections.Hashing;
 
 /**
@@ -32,7 +32,9 @@ final class WitnessSelector {
 
     /** Nodes are added in the order of their IDs, so one was never a witness if enough earlier active nodes outrank it. */
     private WitnessSelection computeSelection(int shardId) {
-        NavigableSet<Integer> nodeIds = new TreeSet<>(Comparator.<Integer>comparingInt(nodeId -> Hashing.hash(Hashing.compoundKey(shardId, nodeId))).thenComparing(Comparator.naturalOrder()));
+        NavigableSet<Integer> nodeIds = new TreeSet<>(
+                Comparator.<Integer>comparingInt(nodeId -> Hashing.hash(Hashing.compoundKey(shardId, nodeId)))
+                        .thenComparing(Comparator.naturalOrder()));
         List<Integer> formerNodeIds = new ArrayList<>();
         for (NodeRecord node : state.getNodes()) {
             if (node.isRemoved() || nodeIds.headSet(node.nodeId()).size() == MAX_WITNESS_COUNT) {

@@ -26,7 +26,8 @@ public record Deployment(
         Release staged,
         Release engines,
         Release frontEnds,
-        @Nullable Blob legacyVersions, List<String> stagedIds) {
+        @Nullable Blob legacyVersions,
+        List<String> stagedIds) {
     public static final String SETTING_NAME = "application";
 
     private static final int FORMAT_VERSION = 3;
@@ -112,14 +113,18 @@ public record Deployment(
             throw new IllegalStateException("version=" + release.version() + " does not follow staged=" + staged);
         }
         List<String> newStagedIds = release.origin() == Origin.CONFIGURATION
-                ? Stream.concat(stagedIds.stream(), Stream.of(release.applicationId())).distinct().toList()
+                ? Stream.concat(stagedIds.stream(), Stream.of(release.applicationId()))
+                        .distinct()
+                        .toList()
                 : stagedIds;
-        return new Deployment(formatVersion, revision + 1, release, engines, frontEnds, newLegacyVersions, newStagedIds);
+        return new Deployment(
+                formatVersion, revision + 1, release, engines, frontEnds, newLegacyVersions, newStagedIds);
     }
 
     public Deployment advancePhase() {
         return switch (getPhase()) {
-            case STAGING -> new Deployment(formatVersion, revision + 1, staged, staged, frontEnds, legacyVersions, List.of());
+            case STAGING ->
+                new Deployment(formatVersion, revision + 1, staged, staged, frontEnds, legacyVersions, List.of());
             case SWITCHING_SHARDS -> createRunning(revision + 1, engines, legacyVersions);
             case RUNNING -> throw new IllegalStateException("revision=" + revision + " has no deploy in progress");
         };
@@ -131,7 +136,13 @@ public record Deployment(
 
     public Deployment raiseRevision(long minRevision) {
         return new Deployment(
-                formatVersion, Math.max(revision + 1, minRevision), staged, engines, frontEnds, legacyVersions, stagedIds);
+                formatVersion,
+                Math.max(revision + 1, minRevision),
+                staged,
+                engines,
+                frontEnds,
+                legacyVersions,
+                stagedIds);
     }
 
     private static boolean isOrdered(Release older, Release newer) {

@@ -206,7 +206,8 @@ public final class WitnessCheck {
         boolean areRangesConfirmed = directoryVersion >= minDirectoryVersion && awaitedShardIds.isEmpty();
         if (areRangesConfirmed && listAwaitedNodeIds().isEmpty()) {
             // Nodes that were added since the shard last served can have displaced every witness that has a record.
-            return witnesses.getFormerNodeIds().stream().allMatch(nodeId -> reporter.hasAnswered(nodeId) || destroyedNodeIds.contains(nodeId))
+            return witnesses.getFormerNodeIds().stream()
+                            .allMatch(nodeId -> reporter.hasAnswered(nodeId) || destroyedNodeIds.contains(nodeId))
                     || nowNs - startNs >= OPTIONAL_REPLY_TIMEOUT_NS;
         }
         return nowNs - startNs >= OPTIONAL_REPLY_TIMEOUT_NS

@@ -69,7 +69,7 @@ final class ClusterAssessment {
                 Verdict.judgeCluster(
                         shardSummaries,
                         RecoveryAdvice.describeCommand(shardSummaries, reportsByNodeId),
-RecoveryAdvice.describeUpgrade(state, reportsByNodeId),
+                        RecoveryAdvice.describeUpgrade(state, reportsByNodeId),
                         listNodeIdsWithoutApplication(),
                         quarantines),
                 state.getNodes().stream()

@@ -44,11 +44,18 @@ public final class RecoveryAdvice {
 
     /** Returns nothing unless the conversion of an earlier release's deployment can be waiting for stopped nodes. */
     static Optional<String> describeUpgrade(ClusterState state, Map<Integer, NodeStatus> reportsByNodeId) {
-        List<Integer> nodeIds = state.getNodes().stream().filter(NodeRecord::isActive).map(NodeRecord::nodeId).filter(nodeId -> !reportsByNodeId.containsKey(nodeId)).toList();
-        if (nodeIds.isEmpty() || !reportsByNodeId.values().stream().allMatch(NodeStatus::lacksApplication) || Deployment.findInState(state) != null) {
+        List<Integer> nodeIds = state.getNodes().stream()
+                .filter(NodeRecord::isActive)
+                .map(NodeRecord::nodeId)
+                .filter(nodeId -> !reportsByNodeId.containsKey(nodeId))
+                .toList();
+        if (nodeIds.isEmpty()
+                || !reportsByNodeId.values().stream().allMatch(NodeStatus::lacksApplication)
+                || Deployment.findInState(state) != null) {
             return Optional.empty();
         }
-        return Optional.of(Verdict.UNFINISHED_UPGRADE + nodeIds + ", even if they are declared destroyed; start them, with an empty data directory if their data is"
+        return Optional.of(Verdict.UNFINISHED_UPGRADE + nodeIds
+                + ", even if they are declared destroyed; start them, with an empty data directory if their data is"
                 + " lost, or run 'hotshard remove-node' for each once the directory has a leader");
     }
 

@@ -27,7 +27,9 @@ public record Verdict(Health health, String summary, List<String> problems) {
 
     /** Returns what an upgrade can need besides a recovery. */
     public Optional<String> findUpgradeAdvice() {
-        return problems.stream().filter(problem -> problem.startsWith(UNFINISHED_UPGRADE)).findFirst();
+        return problems.stream()
+                .filter(problem -> problem.startsWith(UNFINISHED_UPGRADE))
+                .findFirst();
     }
 
     /** Returns whether a shard serves nothing until a restore has finished. */
@@ -52,7 +54,7 @@ public record Verdict(Health health, String summary, List<String> problems) {
     static Verdict judgeCluster(
             List<ShardSummary> shards,
             Optional<String> recoveryAdvice,
-Optional<String> upgradeAdvice,
+            Optional<String> upgradeAdvice,
             List<Integer> nodeIdsWithoutApplication,
             List<String> quarantines) {
         Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);
@@ -65,7 +67,12 @@ Optional<String> upgradeAdvice,
         Stream<String> nodeProblems = nodeIdsWithoutApplication.stream()
                 .map(nodeId -> "node " + nodeId + " has yet to get the application, so it neither leads nor forwards"
                         + " calls; if this lasts, see its log");
-        List<String> problems = Stream.of(shardProblems, recoveryAdvice.stream(), upgradeAdvice.stream(), nodeProblems, quarantines.stream())
+        List<String> problems = Stream.of(
+                        shardProblems,
+                        recoveryAdvice.stream(),
+                        upgradeAdvice.stream(),
+                        nodeProblems,
+                        quarantines.stream())
                 .flatMap(Function.identity())
                 .toList();
         if (shardHealth.isFullyReplicated() && !nodeIdsWithoutApplication.isEmpty()) {

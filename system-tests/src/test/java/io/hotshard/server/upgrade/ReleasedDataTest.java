@@ -1,10 +1,9 @@
 package io.hotshard.server.upgrade;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -112,13 +112,18 @@ class ReleasedDataTest {
             for (int nodeId = 1; nodeId < upgraded.file.nodes().size(); nodeId++) {
                 upgraded.startNode(nodeId);
             }
-            String advice = upgraded.waitForStatus(status -> !status.shards().isEmpty()).verdict().findUpgradeAdvice().orElse("");
+            String advice = upgraded.waitForStatus(status -> !status.shards().isEmpty())
+                    .verdict()
+                    .findUpgradeAdvice()
+                    .orElse("");
             assertTrue(advice.contains("nodes [0]") && advice.contains("remove-node"), advice);
 
             upgraded.startAllNodes();
             upgraded.waitForStatus(status -> status.healthy());
             upgraded.stopNode(0);
-            assertEquals(Optional.empty(), upgraded.admin.surveyCluster().status().verdict().findUpgradeAdvice());
+            assertEquals(
+                    Optional.empty(),
+                    upgraded.admin.surveyCluster().status().verdict().findUpgradeAdvice());
         }
     }
 
