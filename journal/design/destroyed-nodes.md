@@ -101,6 +101,24 @@ node stops every shard that it witnesses until an operator acts: all shards in a
 In one run with seven real processes on three cores, all were killed and five started. The command that `status` printed took 1.7 s, JVM start included. It resumed
 the directory and six shards, and refused the seventh, which had two replicas on the missing nodes.
 
+## A node that was added and never started
+After `add-node`, a restart of all running nodes waits for the new one, although it has no record. b781a51f resumed after 2 s. **The wait
+stays**, because the running nodes have the same files and messages in these two runs (`AddedWitnessTest`):
+
+| After `add-node` | The right answer |
+|---|---|
+| The node never starts. The others restart. | Serve |
+| The others are copied. The node starts, records a commit and stops. The others are restored, with their directory and its caches. | Wait: the node reports the loss when it returns |
+
+| Option (reasoned, not built) | Verdict |
+|---|---|
+| A node becomes a witness once the directory has recorded its first report | The copies predate that record, so the second run serves old state. `NodeRecord` has no such state, so the stored format would change too. |
+| The same record in each shard's log | It is restored with the shard |
+| A timeout for a node that no running node has heard from | The same wrong answer |
+
+Copies from before `add-node` do not list the node, and so never wait for it. The first option would only extend that limit to copies from before
+the first start, and is the one to build if the wait proves too costly. `status` names the node. Starting it, `remove-node` or a declaration ends the wait.
+
 ## Evidence
 900 new seeds each of `list-append`, `list-append-control` and `list-append-errors` passed, and 3,000 of the new replication variant. The 11 new planted defects were detected.
 

@@ -22,3 +22,16 @@ Their answers are optional: the shard waits at most 2 s for them, so they never 
 | Ask all nodes | Each pair of nodes would connect after a power loss |
 
 None of the rejected options was built.
+
+## A displaced witness that is selected again
+
+A witness stayed continuous for the life of its process. In `DisplacedWitnessTest`, added nodes displace one, record a commit and stop, and the shard is
+restored. It waited, until `remove-node` of one stopped node selected the displaced witness again. That witness's stale record ended the wait, and
+the shard resumed without the commit.
+
+⚠ A node now ends its continuity when it adopts a cluster state in which it is no witness. ⚠ A report that arrives in such a state, delayed or from a leader
+with an older state, is recorded but starts no continuity. Each rule has a test that failed before, and a planted defect.
+
+Ending continuity at every new cluster state would need no selection, but any change of the directory during a shard's outage would then make it wait for all witnesses.
+
+A node that misses every state in which it is displaced stays continuous. That is the documented limit of a witness that was cut off.

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import static io.hotshard.engine.history.WitnessCheckState.AWAITING_WITNESSES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.engine.history.WitnessStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Added nodes displace the only witness that has no replica of the shard, and first start while the shard is down. */
+/** Added nodes displace the only witness that has no replica of the shard. */
 final class DisplacedWitnessTest {
     private static final int SHARD_ID = 0;
     private static final int NODE_COUNT = 4;
@@ -65,7 +67,60 @@ final class DisplacedWitnessTest {
         assertEquals(2, test.incrementCounter(1, 1));
     }
 
+    @Test
+    void keepsWaitingIfDisplacedWitnessIsSelectedAgain() {
+        test.incrementCounter(1, 1);
+
+        assertWaitsAfterLossAndReselection(displaceWitness());
+    }
+
+    @Test
+    void keepsWaitingIfReselectedWitnessReceivedDelayedReport() {
+        List<byte[]> reportFrames = new ArrayList<>();
+        test.cluster
+                .getNetwork()
+                .setFrameFilter((_, _, frame) -> !WitnessCheckTest.isPositionReport(frame) || reportFrames.add(frame));
+        test.incrementCounter(1, 1);
+        byte[] delayedFrame = reportFrames.getLast();
+        List<Integer> addedNodeIds = displaceWitness();
+
+        getNode(witnessNodeId)
+                .getAgent()
+                .deliverInput(agent -> agent.receiveFrame(shardNodeIds.getFirst(), delayedFrame));
+
+        assertWaitsAfterLossAndReselection(addedNodeIds);
+    }
+
+    /** Only addedNodeIds have a record of the lost commit. The removal of the last one selects the displaced witness again. */
+    private void assertWaitsAfterLossAndReselection(List<Integer> addedNodeIds) {
+        startNodes(addedNodeIds);
+        List<DiskImage> copies = test.copyDisks();
+        test.incrementCounter(1, 1);
+        test.cluster.runFor(SETTLING_MS);
+        addedNodeIds.forEach(nodeId -> getNode(nodeId).crashProcess(false));
+        shardNodeIds.forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        test.cluster.runFor(SETTLING_MS);
+
+        assertEquals("", test.runCommand(new Command.RemoveNode(addedNodeIds.getLast())));
+        test.cluster.runFor(SETTLING_MS);
+
+        assertTrue(getStatus().witnessNodeIds().contains(witnessNodeId));
+        List<Integer> stoppedWitnessNodeIds = addedNodeIds.stream()
+                .filter(getStatus().witnessNodeIds()::contains)
+                .toList();
+        assertEquals(
+                new WitnessStatus(AWAITING_WITNESSES, stoppedWitnessNodeIds, List.of(), List.of()),
+                getStatus().history().witnesses());
+    }
+
     private void displaceWitnessAndStopShard() {
+        List<Integer> addedNodeIds = displaceWitness();
+        shardNodeIds.forEach(nodeId -> getNode(nodeId).crashProcess(false));
+        startNodes(addedNodeIds);
+    }
+
+    /** Returns the IDs of the added nodes, which are stopped. */
+    private List<Integer> displaceWitness() {
         int nodeCount = NODE_COUNT;
         for (; getStatus().witnessNodeIds().contains(witnessNodeId); nodeCount++) {
             getNode(nodeCount).crashProcess(false);
@@ -74,8 +129,11 @@ final class DisplacedWitnessTest {
                     test.runCommand(
                             new Command.AddNode(SimulatedCluster.createNodeRecord(nodeCount, nodeCount, true))));
         }
-        shardNodeIds.forEach(nodeId -> getNode(nodeId).crashProcess(false));
-        IntStream.range(NODE_COUNT, nodeCount).forEach(nodeId -> getNode(nodeId).startProcess());
+        return IntStream.range(NODE_COUNT, nodeCount).boxed().toList();
+    }
+
+    private void startNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> getNode(nodeId).startProcess());
         test.cluster.runFor(SETTLING_MS);
     }
 

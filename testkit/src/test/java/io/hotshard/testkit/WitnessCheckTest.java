@@ -534,7 +534,7 @@ final class WitnessCheckTest {
         assertEquals(List.of(1L), readCounter());
     }
 
-    private static boolean isPositionReport(byte[] frame) {
+    static boolean isPositionReport(byte[] frame) {
         return Frames.getType(frame) == FrameType.CONTROL
                 && ControlMessage.decodeFrame(frame) instanceof ControlMessage.PositionReport;
     }

@@ -108,8 +108,8 @@ public final class NodeAgent {
         commands = new CommandSender(environment.network(), options, incarnation >> 1);
         state = Objects.requireNonNullElse(files.readState(initialState), initialState);
         cachedVersion = state.getVersion();
-        witnessRecords = new WitnessRecords(files, fileTasks);
         witnessSelector = new WitnessSelector(state);
+        witnessRecords = new WitnessRecords(files, fileTasks, this::isWitnessOfShard);
         subtree.putReport(reports.buildReport(replicas.getStoredShardIds(), 0));
     }
 
@@ -261,6 +261,10 @@ public final class NodeAgent {
                         shard.outgoingMove() != null && shard.outgoingMove().shardId() == shardId);
     }
 
+    private boolean isWitnessOfShard(int shardId) {
+        return witnessSelector.selectWitnesses(shardId).nodeIds().contains(nodeId);
+    }
+
     private void handleWitnessReport(int senderNodeId, WitnessReport report) {
         WitnessReply reply = witnessRecords.handleReport(report, state.getVersion());
         if (reply != null) {
@@ -320,6 +324,7 @@ public final class NodeAgent {
         long previousVersion = state.getVersion();
         state = newState;
         witnessSelector = new WitnessSelector(state);
+        witnessRecords.handleSelectionChange();
         announceState();
         subtree.spreadState(state, previousVersion, getTimeMs());
         if (controller != null) {

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +27,20 @@ final class WitnessRecords {
 
     private final NodeFiles files;
     private final FileTasks tasks;
+    private final IntPredicate isWitnessOfShard;
     private final NavigableMap<Integer, HistoryPosition> positionsByShardId = new TreeMap<>();
     private final NavigableMap<Integer, Long> lastScheduledCallIdsByShardId = new TreeMap<>();
+    /** The shards of which this process has recorded a checked position, and has been a witness ever since. */
     private final Set<Integer> continuousShardIds = new HashSet<>();
+
     private boolean hasChanged;
     private long nextWriteMs = Long.MIN_VALUE;
 
     /** Blocks, to read the file. */
-    WitnessRecords(NodeFiles files, FileTasks tasks) throws IOException {
+    WitnessRecords(NodeFiles files, FileTasks tasks, IntPredicate isWitnessOfShard) throws IOException {
         this.files = files;
         this.tasks = tasks;
+        this.isWitnessOfShard = isWitnessOfShard;
         ShardPositions stored = files.readPositions();
         stored.positions().forEach(entry -> positionsByShardId.put(entry.shardId(), entry.position()));
         stored.scheduledCallBounds()
@@ -52,7 +57,7 @@ final class WitnessRecords {
         if (isRecorded) {
             lastScheduledCallIdsByShardId.merge(shardId, report.lastScheduledCallId(), Math::max);
         }
-        if (isRecorded && report.isChecked()) {
+        if (isRecorded && report.isChecked() && isWitnessOfShard.test(shardId)) {
             continuousShardIds.add(shardId);
         }
         return isRecorded && !report.needsReply()
@@ -64,6 +69,11 @@ final class WitnessRecords {
                         continuousShardIds.contains(shardId),
                         directoryVersion,
                         lastScheduledCallIdsByShardId.getOrDefault(shardId, 0L));
+    }
+
+    /** Must follow each change of the cluster state, since a displaced witness receives no further positions. */
+    void handleSelectionChange() {
+        continuousShardIds.removeIf(shardId -> !isWitnessOfShard.test(shardId));
     }
 
     void writeChanges(long nowMs) {
