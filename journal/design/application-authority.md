@@ -91,12 +91,18 @@ was rejected: a lost upload would then block the release that repairs it. Lettin
 **`remove-node` ended a recovery too early.** The leaving nodes returned with a shard that had run a lost version 1, and it then ran an incompatible version 1.
 ⚠ A recovery now waits for leaving nodes too. Only a removed node is sure to have no replica.
 
-**Two cases stay open**, and are known issues. Both need the loss of a majority of the directory's disks, but their causes differ.
+**A restored directory accepted a jar that conflicts with a lost one.** It has no witnesses, so it takes a restore of all its voters for a power loss.
+⚠ Each node now stores the schemas that it has run, and neither stages nor runs a release that conflicts with one that the release's history lacks.
+`restore` resets that record through `ApplicationHistory.firstVersion`. On real processes the check alone changed nothing: both deploys had the same revision,
+so the returning nodes never received the later one, and kept running the lost jar. A node now announces a setting whose value has changed, too.
 
-- The directory has no witnesses, so it takes a restore of all its voters for a power loss. Treating each such start as a recovery would
-  refuse `deploy` and `isolate` after every power loss that leaves any node dead.
-- The directory adopts a lost deploy before a second node has its jar. Adopting it as staged would issue revisions that can hide a later lost deploy of
-  another node. That needs lost deployments to be ordered by their versions, and was not built.
+The command still accepts the jar, which stays a known issue. Treating each such start as a recovery would refuse `deploy` after every power loss that leaves any node dead.
+The record is the node's and not the shard's. So it does not protect a replica that received the lost jar's effects without running it, and a returning node
+can run the lost jar until it has the directory's state. A record in the shard's log would cover both, and was not built.
+
+**The only node with a lost deploy stopped after its adoption.** `deploy` failed, because no node had the running release's history. It now rebuilds one from the
+nodes' records. That is complete if all nodes answer, or if adding the new jar's schema gives the digest of the missing history. A node that lacks the running release
+now acknowledges the staged one, so it no longer blocks the repair. Adopting the lost deploy as staged was rejected: its revisions could hide a later lost deploy of another node.
 
 ## Later work
 
@@ -118,3 +124,4 @@ A rollback needs one more `Release` in the record; `listBlobs` then keeps its ja
 | `DeployRemnantTest` | An interrupted deploy completes; one that cannot is reported. Replaced jars and documents are deleted. |
 | `ConnectionTest` | It expects the directory's version after revision 1, instead of version 1 |
 | `TableResolverTest` | `export` needs no `--application` for a configured jar |
+| `DeploymentScenarioTest` | The expected failure demanded an application without a command after the loss of a jar's only node. Two cases now repair that with `deploy`. |

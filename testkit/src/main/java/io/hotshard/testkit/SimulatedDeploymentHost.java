@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.DeploymentAgent;
@@ -68,6 +69,10 @@ final class SimulatedDeploymentHost implements DeploymentHost {
         return agent.getState();
     }
 
+    ApplicationHistory getActivatedHistory() {
+        return state.activatedHistory();
+    }
+
     long getCatalogVersion() {
         return process.getRuntime().getCatalog().getVersion();
     }
@@ -99,11 +104,12 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     }
 
     @Override
-    public void loadRelease(Release release) throws IOException {
+    public ApplicationHistory loadRelease(Release release) throws IOException {
+        ApplicationHistory history = release.readHistory(this::readPart);
         if (!loadedJars.containsKey(release)) {
-            release.readHistory(this::readPart);
             loadedJars.put(release, SimulatedJar.readJar(release, this::readPart));
         }
+        return history;
     }
 
     @Override

@@ -134,6 +134,22 @@ final class SimulatedDeploys {
         }
     }
 
+    /** Does what the deploy command does with a compatible jar if no node serves the running release's history. */
+    void deployWithRebuiltHistory(SimulatedNode node, SimulatedJar jar) throws IOException {
+        Deployment deployment = Objects.requireNonNull(Deployment.findInState(node.getState()));
+        ApplicationDescriptor application = jar.describeApplication(this::uploadPart);
+        ApplicationHistory history = ApplicationHistory.rebuildHistory(
+                deployment.engines(),
+                application,
+                listRunningHosts().stream()
+                        .map(SimulatedDeploymentHost::getActivatedHistory)
+                        .toList(),
+                cluster.getNodes().size());
+        Release release =
+                history.createRelease(deployment.getNextVersion(), application, Origin.COMMAND, this::uploadPart);
+        node.getRuntime().submitCommand(DeploymentPolicy.createCommand(deployment.stageRelease(release)), (_, _) -> {});
+    }
+
     /** Returns the jar that the shards should run. */
     SimulatedJar getRunningJar() {
         Deployment deployment = Objects.requireNonNull(Deployment.findInState(cluster.getLatestState()));

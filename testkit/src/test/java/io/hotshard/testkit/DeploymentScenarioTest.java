@@ -1,7 +1,7 @@
 package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
@@ -16,8 +16,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 final class DeploymentScenarioTest {
     private static final int NODE_COUNT = 7;
@@ -33,6 +31,15 @@ final class DeploymentScenarioTest {
     @AutoClose
     private final SimulatedCluster cluster = ControlledCluster.createCluster(
             1, application, NODE_COUNT, 0, NODE_COUNT, ControlOptions.createDefault(1L << 32));
+
+    /** Not a voter of the directory, which can therefore resume without it. */
+    private final int intactNodeId = IntStream.range(1, NODE_COUNT)
+            .filter(nodeId -> !cluster.getInitialState()
+                    .getShard(DirectoryShard.SHARD_ID)
+                    .getVoterNodeIds()
+                    .contains(nodeId))
+            .max()
+            .orElseThrow();
 
     private SimulatedDeploys deploys = createDeploys(false);
 
@@ -148,35 +155,45 @@ final class DeploymentScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the directory adopts a lost deploy before a second node has its jar",
-            withExceptions = AssertionFailedError.class)
-    void keepsApplicationIfOnlyNodeWithLostDeployCrashes() throws IOException {
-        startCluster();
-        int intactNodeId = NODE_COUNT - 1;
-        List<DiskImage> copies =
-                cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
-        deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
-        cluster.runFor(TIMEOUT_MS);
-        cluster.getNodes().forEach(node -> node.crashProcess(false));
-        IntStream.range(0, intactNodeId).forEach(nodeId -> restartWithDisk(nodeId, copies.get(nodeId)));
+    void runsNoJarThatConflictsWithLostDeploy() throws IOException {
+        loseDeploy();
+        deploys.getChecker().markRestoredNodes(nodeId -> nodeId != intactNodeId);
+        deploys.deployJar(getNode(0), CONFLICTING_JAR, deploys::uploadPart);
         cluster.runFor(TIMEOUT_MS);
 
-        getNode(intactNodeId).startProcess();
-        cluster.getEvents()
-                .runUntil(
-                        () -> IntStream.range(0, intactNodeId)
-                                .anyMatch(nodeId ->
-                                        Deployment.findInState(getNode(nodeId).getState())
-                                                        .staged()
-                                                        .version()
-                                                > 0),
-                        TIMEOUT_MS,
-                        () -> "no other node has learned of the lost deploy");
-        getNode(intactNodeId).crashProcess(false);
-        cluster.runFor(TIMEOUT_MS);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            getNode(intactNodeId).startProcess();
+            cluster.runFor(TIMEOUT_MS);
 
-        assertNotEquals(NO_VERSION, getVersion(0));
+            assertEquals(CONFLICTING_JAR, deploys.getRunningJar());
+            assertEquals(NO_VERSION, getVersion(intactNodeId));
+            getNode(intactNodeId).crashProcess(false);
+        }
+    }
+
+    @Test
+    void repairsLostDeployWithItsJarWhileItsOnlyNodeIsDown() throws IOException {
+        loseDeploy();
+        crashIntactNodeAfterAdoption();
+
+        assertThrows(IOException.class, () -> deploys.deployWithRebuiltHistory(getNode(0), CONFLICTING_JAR));
+        deploys.deployWithRebuiltHistory(getNode(0), SECOND_JAR);
+        deploys.waitUntilDeployed();
+
+        assertEquals(SECOND_JAR, deploys.getRunningJar());
+    }
+
+    @Test
+    void repairsLostDeployWithAnotherJarOnceItsOnlyNodeIsEmpty() throws IOException {
+        loseDeploy();
+        crashIntactNodeAfterAdoption();
+        restartWithDisk(intactNodeId, DiskImage.EMPTY);
+
+        deploys.deployWithRebuiltHistory(getNode(0), SimulatedJar.INITIAL);
+        deploys.getChecker().markRestoredNodes(_ -> true);
+        deploys.waitUntilDeployed();
+
+        assertEquals(2, getVersion(0));
     }
 
     @Test
@@ -251,6 +268,38 @@ final class DeploymentScenarioTest {
         deploys.startAgents();
         deploys.waitUntilDeployed();
         cluster.waitUntilHealthy(TIMEOUT_MS);
+    }
+
+    /** Leaves SECOND_JAR only on the stopped node intactNodeId. */
+    private void loseDeploy() throws IOException {
+        startCluster();
+        List<DiskImage> copies =
+                cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+        deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
+        cluster.runFor(TIMEOUT_MS);
+        cluster.getNodes().forEach(node -> node.crashProcess(false));
+        IntStream.range(0, NODE_COUNT)
+                .filter(nodeId -> nodeId != intactNodeId)
+                .forEach(nodeId -> restartWithDisk(nodeId, copies.get(nodeId)));
+        cluster.runFor(TIMEOUT_MS);
+    }
+
+    private void crashIntactNodeAfterAdoption() {
+        getNode(intactNodeId).startProcess();
+        cluster.getEvents()
+                .runUntil(
+                        () -> IntStream.range(0, NODE_COUNT)
+                                .filter(nodeId -> nodeId != intactNodeId)
+                                .anyMatch(nodeId ->
+                                        Deployment.findInState(getNode(nodeId).getState())
+                                                        .staged()
+                                                        .version()
+                                                > 0),
+                        TIMEOUT_MS,
+                        () -> "no other node has learned of the lost deploy");
+        getNode(intactNodeId).crashProcess(false);
+        cluster.runFor(TIMEOUT_MS);
+        assertEquals(NO_VERSION, getVersion(0));
     }
 
     private void restartWithJar(int nodeId, SimulatedJar jar) {

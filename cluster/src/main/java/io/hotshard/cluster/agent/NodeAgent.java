@@ -34,6 +34,7 @@ import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.protocol.Directory;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ public final class NodeAgent {
     private final WitnessRecords witnessRecords;
     private final RemovedNodeProber removedNodeProber;
     private final DirectoryConnection directoryConnection = new DirectoryConnection();
-    private final Map<String, Long> announcedSettingVersions = new HashMap<>();
+    private final Map<String, SettingRecord> announcedSettings = new HashMap<>();
     private final SortedMap<String, Long> pendingSettingVersions = new TreeMap<>();
     private ClusterState state;
     private WitnessSelector witnessSelector;
@@ -337,7 +338,11 @@ public final class NodeAgent {
         host.applyState(state);
         replicas.applyState(state);
         for (SettingRecord setting : state.getSettings()) {
-            if (!Objects.equals(announcedSettingVersions.put(setting.name(), setting.version()), setting.version())) {
+            SettingRecord previous = announcedSettings.put(setting.name(), setting);
+            // A restored directory can reuse a version for another value.
+            if (previous == null
+                    || previous.version() != setting.version()
+                    || !Arrays.equals(previous.value(), setting.value())) {
                 pendingSettingVersions.put(setting.name(), setting.version());
                 host.applySetting(
                         setting,

@@ -3,6 +3,7 @@ package io.hotshard.cluster.deployment;
 import io.hotshard.cluster.deployment.Release.Origin;
 import io.hotshard.cluster.directory.SettingRecord;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +39,24 @@ public final class DeploymentAgent {
      *
      * @param deployment the newest that it knows
      * @param configuredId the ID of its last configured application that was staged or needed no proposal
+     * @param activatedHistory the schemas of all releases that it has run, which the directory can lose
      */
     public record DurableState(
-            @Nullable Deployment deployment, @Nullable String configuredId) {
-        public static final DurableState EMPTY = new DurableState(null, null);
+            @Nullable Deployment deployment, @Nullable String configuredId, ApplicationHistory activatedHistory) {
+        public static final DurableState EMPTY = new DurableState(null, null, ApplicationHistory.EMPTY);
+
+        /** A state file can lack activatedHistory. */
+        public DurableState {
+            activatedHistory = Objects.requireNonNullElse(activatedHistory, ApplicationHistory.EMPTY);
+        }
+    }
+
+    private static final class LostDeployConflictException extends IOException {
+        LostDeployConflictException(Release release, String problems) {
+            super("version=" + release.version() + " is incompatible with a deploy that this node has run and the"
+                    + " directory has lost; deploy a jar that is compatible with both, or discard this node's data:"
+                    + problems);
+        }
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DeploymentAgent.class);
@@ -52,6 +67,7 @@ public final class DeploymentAgent {
     private final @Nullable String previousConfiguredId;
 
     private State state = State.STARTING;
+    private ApplicationHistory activatedHistory;
     private @Nullable Deployment deployment;
     private @Nullable Deployment runningDeployment;
     private @Nullable SettingRecord setting;
@@ -71,6 +87,7 @@ public final class DeploymentAgent {
         this.configured = configured;
         this.initialDeployment = initialDeployment;
         this.previousConfiguredId = stored.configuredId();
+        this.activatedHistory = stored.activatedHistory();
         this.deployment = stored.deployment() == null && isFirstStart ? initialDeployment : stored.deployment();
     }
 
@@ -121,12 +138,17 @@ public final class DeploymentAgent {
         if (state != State.FOLLOWING) {
             changeState(selectState(current));
         }
-        host.storeState(new DurableState(current, state == State.PROPOSING ? previousConfiguredId : configured.id()));
+        storeState(current);
         if (state == State.PROPOSING && isStored) {
             proposeConfiguredApplication(current);
         }
         applyDeployment(current);
         return isStored && state != State.PROPOSING;
+    }
+
+    private void storeState(Deployment current) {
+        host.storeState(new DurableState(
+                current, state == State.PROPOSING ? previousConfiguredId : configured.id(), activatedHistory));
     }
 
     private State selectState(Deployment current) throws IOException {
@@ -193,11 +215,18 @@ public final class DeploymentAgent {
             if (state == State.FOLLOWING) {
                 runDeployment(current, onApplied);
             }
+        } catch (LostDeployConflictException e) {
+            if (runningDeployment != null) {
+                host.reportOutdatedApplication();
+                runningDeployment = null;
+            }
+            throw e;
         } finally {
             if (runningDeployment == null) {
                 onApplied.run();
             } else if (runningDeployment.engines().version() < current.engines().version()) {
                 host.reportOutdatedApplication();
+                onApplied.run();
             }
         }
         if (stagingFailure != null) {
@@ -206,18 +235,31 @@ public final class DeploymentAgent {
     }
 
     private void runDeployment(Deployment next, Runnable onRunning) throws IOException {
+        ApplicationHistory history = loadRelease(next.engines());
         if (runningDeployment != null && !next.engines().canFollow(runningDeployment.engines())) {
             throw new IllegalStateException(next + " does not follow the running " + runningDeployment);
         }
-        host.loadRelease(next.engines());
         host.loadRelease(next.frontEnds());
+        activatedHistory = activatedHistory.mergeSchemas(history);
+        storeState(next);
         host.runDeployment(next, onRunning);
         runningDeployment = next;
     }
 
+    /** Returns the history of release. Whatever the directory has lost, no release may conflict with one that ran here. */
+    private ApplicationHistory loadRelease(Release release) throws IOException {
+        ApplicationHistory history = host.loadRelease(release);
+        String conflicts =
+                history.describeConflicts(activatedHistory, history.schemas().get(release.schemaIndex()));
+        if (!conflicts.isEmpty()) {
+            throw new LostDeployConflictException(release, conflicts);
+        }
+        return history;
+    }
+
     private @Nullable IOException tryLoadRelease(Release release) {
         try {
-            host.loadRelease(release);
+            loadRelease(release);
             return null;
         } catch (IOException e) {
             return e;

@@ -10,8 +10,8 @@ public interface DeploymentHost {
     /** Stores a part on this node, and on at least one other unless there is none. */
     void uploadPart(byte[] part) throws IOException;
 
-    /** Prepares release for {@link #runDeployment}, unless it has done so already. */
-    void loadRelease(Release release) throws IOException;
+    /** Prepares release for {@link #runDeployment}, unless it has done so already, and returns its history. */
+    ApplicationHistory loadRelease(Release release) throws IOException;
 
     /**
      * Switches the replicas and the front end to deployment, whose staged release may not be loaded, and then runs

@@ -137,7 +137,10 @@ public final class ApplicationArchive {
                         running.jar(),
                         runningHistory.schemas().get(running.schemaIndex()));
         boolean keepsApplication = application.id().equals(running.applicationId());
-        Release release = new ApplicationHistory(contents.schemas(), runningHistory.configuredIds())
+        long firstVersion = contents.schemas().containsAll(runningHistory.schemas())
+                ? runningHistory.firstVersion()
+                : deployment.getNextVersion();
+        Release release = new ApplicationHistory(contents.schemas(), runningHistory.configuredIds(), firstVersion)
                 .createRelease(
                         deployment.getNextVersion(),
                         application,

@@ -11,6 +11,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.DeploymentAgent;
@@ -109,7 +110,8 @@ public final class ApplicationHost implements AutoCloseable {
         DurableState stored = store.getState();
         legacyReport = initial == null ? readLegacyReport(descriptor) : null;
         if (legacyReport != null && stored.configuredId() == null) {
-            stored = new DurableState(stored.deployment(), legacyReport.findConfiguredId(descriptor));
+            stored = new DurableState(
+                    stored.deployment(), legacyReport.findConfiguredId(descriptor), stored.activatedHistory());
         }
         if (stored.configuredId() != null && !stored.configuredId().equals(descriptor.id())) {
             configured = configured.enableVersions();
@@ -275,7 +277,7 @@ public final class ApplicationHost implements AutoCloseable {
     }
 
     private Catalog createCatalog(LoadedRelease release) {
-        return release.application().catalog().withHistory(release.schemas(), legacyResults);
+        return release.application().catalog().withHistory(release.history().schemas(), legacyResults);
     }
 
     private void reportFailure(Throwable failure) {
@@ -331,8 +333,8 @@ public final class ApplicationHost implements AutoCloseable {
         }
 
         @Override
-        public void loadRelease(Release release) throws IOException {
-            releases.loadRelease(release);
+        public ApplicationHistory loadRelease(Release release) throws IOException {
+            return releases.loadRelease(release).history();
         }
 
         @Override

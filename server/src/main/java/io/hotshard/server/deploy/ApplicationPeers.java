@@ -1,9 +1,12 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Documents;
+import io.hotshard.cluster.deployment.Release;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.legacy.LegacyNodeReport;
@@ -61,6 +64,16 @@ final class ApplicationPeers {
         return askSample(
                 SAMPLE_SIZE,
                 node -> Documents.decodeJson(fetchBody(node, ApplicationRoutes.DEPLOYMENT_PATH), Deployment.class));
+    }
+
+    /** See {@link ApplicationHistory#rebuildHistory}. */
+    ApplicationHistory rebuildHistory(Release running, ApplicationDescriptor candidate) throws IOException {
+        List<ApplicationHistory> histories = askSample(
+                Integer.MAX_VALUE,
+                node -> Documents.decodeJson(
+                        fetchBody(node, ApplicationRoutes.ACTIVATED_HISTORY_PATH), ApplicationHistory.class));
+        return ApplicationHistory.rebuildHistory(
+                running, candidate, histories, nodes.listNodes().size());
     }
 
     /** Returns the reports of all nodes that answer, by node ID. */

@@ -24,6 +24,7 @@ record ApplicationRoutes(
         ApplicationStore store,
         @Nullable LegacyNodeReport legacyReport) {
     static final String DEPLOYMENT_PATH = "/v1/admin/application/deployment";
+    static final String ACTIVATED_HISTORY_PATH = "/v1/admin/application/activated-history";
     static final String LEGACY_REPORT_PATH = "/v1/admin/application/legacy-report";
     static final String UPLOAD_PATH = "/v1/admin/application/upload";
     static final String PARTS_PATH = "/v1/admin/application/parts/";
@@ -31,6 +32,11 @@ record ApplicationRoutes(
 
     void addTo(HttpRouter router) {
         router.addRoute(HttpMethod.GET, DEPLOYMENT_PATH, Access.ADMIN, _ -> respondOffLoop(this::readDeployment));
+        router.addRoute(
+                HttpMethod.GET,
+                ACTIVATED_HISTORY_PATH,
+                Access.ADMIN,
+                _ -> respondOffLoop(() -> createResponse(store.getState().activatedHistory())));
         if (legacyReport != null) {
             router.addRoute(
                     HttpMethod.GET,

@@ -1,5 +1,6 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
@@ -64,11 +65,18 @@ public final class Deployer {
         ApplicationDescriptor candidate = ApplicationCode.loadJar(jar).describeApplication(_ -> {});
         Deployment deployment = fetchDeployment(admin);
         Release running = deployment.engines();
-        ApplicationHistory history = running.readHistory(nodes::fetchPart);
-        requireNoProblems(
-                history.describeProblems(
-                        history.schemas().get(running.schemaIndex()), candidate.schema(), allowRemovals),
-                running);
+        ApplicationHistory history;
+        Schema active;
+        try {
+            history = running.readHistory(nodes::fetchPart);
+            active = history.schemas().get(running.schemaIndex());
+        } catch (IOException _) {
+            history = nodes.rebuildHistory(running, candidate);
+            active = history.schemas().isEmpty()
+                    ? candidate.schema()
+                    : history.schemas().getLast();
+        }
+        requireNoProblems(history.describeProblems(active, candidate.schema(), allowRemovals), running);
         Blob.writeContent(jar, nodes::uploadPart);
         Release release =
                 history.createRelease(deployment.getNextVersion(), candidate, Origin.COMMAND, nodes::uploadPart);

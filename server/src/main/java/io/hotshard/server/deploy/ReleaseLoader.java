@@ -3,8 +3,8 @@ package io.hotshard.server.deploy;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
@@ -12,15 +12,13 @@ import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the code of the deployment's releases. One thread at a time makes all calls. */
 final class ReleaseLoader {
-    /** schemas is the release's history. */
-    record LoadedRelease(LoadedApplication application, List<Schema> schemas) {}
+    record LoadedRelease(LoadedApplication application, ApplicationHistory history) {}
 
     private final ApplicationCode configured;
     private final ApplicationDescriptor configuredDescriptor;
@@ -36,9 +34,9 @@ final class ReleaseLoader {
     LoadedRelease loadRelease(Release release) throws IOException {
         LoadedRelease loaded = loadedReleases.get(release);
         if (loaded == null) {
-            List<Schema> schemas = release.readHistory(parts).schemas();
+            ApplicationHistory history = release.readHistory(parts);
             try {
-                loaded = new LoadedRelease(loadApplication(release), schemas);
+                loaded = new LoadedRelease(loadApplication(release), history);
             } catch (ConfigurationException e) {
                 throw new IOException("version=" + release.version() + " cannot be loaded: " + e.getMessage(), e);
             }

@@ -82,7 +82,8 @@ final class PeerDeploymentTest {
 
     @Test
     void ignoresStaleDeployments() throws IOException {
-        ApplicationFiles.openDirectory(getApplicationDirectory()).writeState(new DurableState(stagedDeployment, null));
+        ApplicationFiles.openDirectory(getApplicationDirectory())
+                .writeState(new DurableState(stagedDeployment, null, DurableState.EMPTY.activatedHistory()));
         startPeer(0, bodiesByPath::get);
         startPeer(1, Map.of(ApplicationRoutes.DEPLOYMENT_PATH, Documents.encodeJson(stagedDeployment))::get);
 
