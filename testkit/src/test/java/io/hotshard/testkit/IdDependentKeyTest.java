@@ -1,8 +1,10 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Empty;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** One call computes a borrowed row from its transaction ID, while a stream of local calls takes later IDs. */
 final class IdDependentKeyTest {
@@ -29,6 +33,8 @@ final class IdDependentKeyTest {
         WITH_SCHEDULED_CALL_ID,
         HASHED,
         REMAINDER,
+        QUOTIENT,
+        TIME_REMAINDER,
         PARTITION
     }
 
@@ -71,6 +77,8 @@ final class IdDependentKeyTest {
                                 context.schedule(0, REMIND, order).callId());
                     case HASHED -> new Entry(order.userId(), id * 0x9E3779B97F4A7C15L, 0);
                     case REMAINDER -> new Entry(order.userId(), id % 4096, 0);
+                    case QUOTIENT -> new Entry(order.userId(), id / 1_000_000, 0);
+                    case TIME_REMAINDER -> new Entry(order.userId(), context.getTimeMs() % FOREIGN_ROW_COUNT, 0);
                     case PARTITION -> new Entry(Scenario.getNeighborId(order.userId(), id), 0, 0);
                 };
                 Sequence sequence = context.get(SEQUENCES, order.shopId());
@@ -141,6 +149,24 @@ final class IdDependentKeyTest {
         fillRows(lastId, 0);
 
         assertNotEquals(0, countInversions(KeyFormula.ID));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the call keeps its ID although a new one selects the same row",
+            withExceptions = AssertionFailedError.class)
+    void commitsInIdOrderIfNewIdSelectsSameRow() {
+        assertEquals(0, countInversions(KeyFormula.QUOTIENT));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each execution has a later time, and needs another row",
+            withExceptions = AssertionFailedError.class)
+    void commitsIfTimeSelectsExistingRow() {
+        runSetup(() -> fillRows(0, 0));
+
+        assertNull(submitOrder(userId, KeyFormula.TIME_REMAINDER).get().error());
     }
 
     private void fillRows(long minFirstKey, long secondKey) {
