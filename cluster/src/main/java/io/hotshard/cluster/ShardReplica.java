@@ -380,6 +380,10 @@ public final class ShardReplica implements AutoCloseable {
         return engine.isServing();
     }
 
+    public boolean hasUnloggedWrites() {
+        return engine.hasUnloggedWrites();
+    }
+
     public ShardStatus getStatus() {
         ReplicaStatus replicaStatus = replica.getStatus();
         return new ShardStatus(

@@ -254,6 +254,10 @@ final class Leader {
         continueWitnessCheck(clock.getMonotonicNs());
     }
 
+    boolean isOpenBatchLogged() {
+        return pipeline.isOpenBatchLogged();
+    }
+
     private void continueWitnessCheck(long nowNs) {
         witnessCheck.continueCheck(
                 replica.getTimelineId(), directory.get().getVersion(), moves::listUnconfirmedShardIds, nowNs);

@@ -87,6 +87,11 @@ public final class ShardEngine implements StateMachine {
         return leader != null;
     }
 
+    /** Returns whether the rows have changes that are in no log entry yet. */
+    public boolean hasUnloggedWrites() {
+        return leader != null && leader.isOpenBatchLogged();
+    }
+
     /** Returns whether the store reflects exactly the replica's applied position, as a checkpoint requires. */
     public boolean isBetweenBatches() {
         return leader == null || leader.isBetweenBatches();
