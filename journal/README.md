@@ -28,6 +28,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The executor and its batches](design/engine.md)
 - [Only a command lowers an expiry floor of a1e7bf5d](design/expiry-floor-reset.md)
 - [Checking the guarantees on real machines](design/fault-check.md)
+- [Asking former witnesses](design/former-witnesses.md)
 - [Recovering from a full disk](design/full-disk.md)
 - [Stopping a runaway function](design/function-guard.md)
 - [One loan for the rows of many calls](design/group-loans.md)
@@ -41,6 +42,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Loans](design/loans.md)
 - [The log's files](design/log.md)
 - [One memory budget](design/memory-budget.md)
+- [The module layout, and concurrent test stages](design/modules-and-ci.md)
 - [What operators see during a sale](design/monitoring.md)
 - [One node runtime for the server and the simulator](design/node-runtime.md)
 - [Placement, popular events and the defaults at scale](design/placement.md)
@@ -72,15 +74,17 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ## Measurements
 
 - [The load generator and the audit](measurements/benchmark.md)
+- [An independent check of the fixes to deploys and witnesses](measurements/check-of-deploy-and-witness-fixes.md)
 - [The history check and the regression scripts after the correctness fixes](measurements/correctness-checks.md)
+- [What the correctness fixes cost together](measurements/cost-of-correctness.md)
 - [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
 - [Independent fault tests of deploys and upgrades](measurements/deploy-and-upgrade-faults.md)
-- [Independent fault tests of interval loans](measurements/interval-loan-faults.md)
 - [An independent check of witnesses, client positions and ID epochs](measurements/disaster-check.md)
 - [Overload, and a failover with a backlog](measurements/failover.md)
 - [The first runs on 240 to 1,000 machines](measurements/first-large-runs.md)
 - [The cost of a function](measurements/function-cost.md)
 - [The hot leader's CPU](measurements/hot-path.md)
+- [Independent fault tests of interval loans](measurements/interval-loan-faults.md)
 - [Links and relays in a large cluster](measurements/large-clusters.md)
 - [Where a paid order's time goes](measurements/latency.md)
 - [The slow seconds of a long run](measurements/long-runs.md)
@@ -88,6 +92,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The cost of many owners](measurements/owner-fanout.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Figures of the release b3c411d](measurements/release-b3c411d.md)
+- [The cost of the fixes between a1e7bf5d and b781a51f](measurements/release-b781a51f.md)
 - [Independent tests of cancellations and request identity](measurements/request-tests.md)
 - [Runs on rented machines](measurements/scale-runs.md)
 - [The on-sale on eight two-core servers](measurements/small-cluster.md)

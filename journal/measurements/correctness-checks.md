@@ -63,3 +63,13 @@ no longer reach an error in a return, so only the injected error tests that.
 
 Two scripts outside the 116 fail as on `b781a51f`, because they assert more than the [guarantees](../../docs/guarantees.md):
 `operations/known-1.7-half-applied-after-recover` and `operations/known-2.2-one-empty-disk-and-restart`.
+
+All 116 ran again on `54a603d7`, with the copies above, and passed.
+
+## Simulator seeds
+
+| Seed | Failure | Cause and change |
+|---|---|---|
+| `list-append` 31001983 and 31014726 | A false report of possibly committed entries | A replica without its checkpoint took an old timeline for one that it had missed. Fixed, with a case in `KeptSuffixTest`. |
+| `computed-homes` 31010039 | A witness waiver was called needless | A joint configuration had caused the wait, and ended before the check. The check now uses all voter sets since the shard last served. An independent review found that sound, and slightly looser while voters change. A first guess, a promoted learner, was wrong. |
+| `computed-homes` 32003819 | The leader's rows differed from its followers' | The leader had an open batch, which the test for an idle shard did not see. The rows are equal once it is logged, and the test now waits for that. |

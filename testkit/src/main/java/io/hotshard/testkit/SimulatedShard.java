@@ -96,7 +96,10 @@ final class SimulatedShard {
     boolean isIdle() {
         List<ShardStatus> statuses = collectStatuses();
         return isHealthy()
-                && hosts.stream().map(ReplicaHost::findReplica).filter(Objects::nonNull).noneMatch(ShardReplica::hasUnloggedWrites)
+                && hosts.stream()
+                        .map(ReplicaHost::findReplica)
+                        .filter(Objects::nonNull)
+                        .noneMatch(ShardReplica::hasUnloggedWrites)
                 && statuses.stream()
                         .allMatch(status -> status.replica().appliedIndex()
                                         == statuses.getFirst().replica().lastIndex()
