@@ -380,8 +380,8 @@ public final class ShardReplica implements AutoCloseable {
         return engine.isServing();
     }
 
-    public boolean hasUnloggedWrites() {
-        return engine.hasUnloggedWrites();
+    public boolean hasOpenBatch() {
+        return engine.hasOpenBatch();
     }
 
     public ShardStatus getStatus() {

@@ -254,8 +254,8 @@ final class Leader {
         continueWitnessCheck(clock.getMonotonicNs());
     }
 
-    boolean isOpenBatchLogged() {
-        return pipeline.isOpenBatchLogged();
+    boolean hasOpenBatch() {
+        return !pipeline.isOpenBatchEmpty();
     }
 
     private void continueWitnessCheck(long nowNs) {

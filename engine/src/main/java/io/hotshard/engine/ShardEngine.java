@@ -87,9 +87,9 @@ public final class ShardEngine implements StateMachine {
         return leader != null;
     }
 
-    /** Returns whether the rows have changes that are in no log entry yet. */
-    public boolean hasUnloggedWrites() {
-        return leader != null && leader.isOpenBatchLogged();
+    /** Returns whether a batch is open and not empty. The rows can then have changes that are in no log entry. */
+    public boolean hasOpenBatch() {
+        return leader != null && leader.hasOpenBatch();
     }
 
     /** Returns whether the store reflects exactly the replica's applied position, as a checkpoint requires. */

@@ -96,10 +96,6 @@ final class SimulatedShard {
     boolean isIdle() {
         List<ShardStatus> statuses = collectStatuses();
         return isHealthy()
-                && hosts.stream()
-                        .map(ReplicaHost::findReplica)
-                        .filter(Objects::nonNull)
-                        .noneMatch(ShardReplica::hasUnloggedWrites)
                 && statuses.stream()
                         .allMatch(status -> status.replica().appliedIndex()
                                         == statuses.getFirst().replica().lastIndex()
@@ -311,7 +307,11 @@ final class SimulatedShard {
                 .toList());
     }
 
-    /** Compares the replicas' rows. The shard must be idle. */
+    boolean hasOpenBatch() {
+        return hosts.stream().map(ReplicaHost::findReplica).filter(Objects::nonNull).anyMatch(ShardReplica::hasOpenBatch);
+    }
+
+    /** Compares the replicas' rows. The shard must be idle, with no open batch. */
     void checkEqualRows() {
         checkEqualRows(hosts);
     }

@@ -286,6 +286,10 @@ public final class Simulation {
         }
         workload.checkInvariants(requests);
         cluster.waitUntilIdle(RECOVERY_TIMEOUT_MS);
+        events.runUntil(
+                () -> cluster.getShards().stream().allMatch(shard -> shard.isIdle() && !shard.hasOpenBatch()),
+                RECOVERY_TIMEOUT_MS,
+                () -> "a leader has not closed its batch:" + cluster.describeShards());
         cluster.getShards().forEach(SimulatedShard::checkEqualRows);
         if (operator != null) {
             operator.checkPlacement();
