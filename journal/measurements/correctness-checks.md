@@ -72,4 +72,7 @@ All 116 ran again on `54a603d7`, with the copies above, and passed.
 |---|---|---|
 | `list-append` 31001983 and 31014726 | A false report of possibly committed entries | A replica without its checkpoint took an old timeline for one that it had missed. Fixed, with a case in `KeptSuffixTest`. |
 | `computed-homes` 31010039 | A witness waiver was called needless | A joint configuration had caused the wait, and ended before the check. The check now uses all voter sets since the shard last served. An independent review found that sound, and slightly looser while voters change. A first guess, a promoted learner, was wrong. |
-| `computed-homes` 32003819 | The leader's rows differed from its followers' | The leader had an open batch, which the test for an idle shard did not see. The rows are equal once it is logged, and the test now waits for that. |
+| `computed-homes` 32003819 | The leader's rows differed from its followers' | The leader had an open batch, which the test for an idle shard did not see. The rows are equal once it is logged, and the final comparison now waits for that. A first version made every wait for an idle shard do so, and 16 tests with wrong clocks or deploys timed out. |
+
+The first three failed among 35,000 seeds from 31000000 on `02072e5a`. The last was the only failure among 100,000 seeds from 32000000 on `54a603d7`.
+Both runs mixed all 14 random variants, with 45% of the seeds in the three with a fixed placement.

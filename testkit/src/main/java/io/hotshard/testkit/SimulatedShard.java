@@ -308,7 +308,10 @@ final class SimulatedShard {
     }
 
     boolean hasOpenBatch() {
-        return hosts.stream().map(ReplicaHost::findReplica).filter(Objects::nonNull).anyMatch(ShardReplica::hasOpenBatch);
+        return hosts.stream()
+                .map(ReplicaHost::findReplica)
+                .filter(Objects::nonNull)
+                .anyMatch(ShardReplica::hasOpenBatch);
     }
 
     /** Compares the replicas' rows. The shard must be idle, with no open batch. */
