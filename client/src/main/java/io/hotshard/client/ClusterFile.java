@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param adminToken the token for exports and administration
  * @param caCertificate the cluster's certificate authority in PEM; if present, connections use TLS
  * @param nodes some or all of the nodes; a client learns the others from the directory
+ * @param zone the zone in which the clients that use this file run
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
@@ -36,7 +37,8 @@ public record ClusterFile(
         String token,
         @Nullable String adminToken,
         @Nullable String caCertificate,
-        List<Node> nodes) {
+        List<Node> nodes,
+        @Nullable String zone) {
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = StrictJson.createMapperBuilder().build();
 
@@ -69,6 +71,15 @@ public record ClusterFile(
         if (nodes.stream().map(Node::id).distinct().count() < nodes.size()) {
             throw new IllegalArgumentException("nodes has a repeated id");
         }
+    }
+
+    public ClusterFile(
+            @Nullable UUID clusterId,
+            String token,
+            @Nullable String adminToken,
+            @Nullable String caCertificate,
+            List<Node> nodes) {
+        this(clusterId, token, adminToken, caCertificate, nodes, null);
     }
 
     public ClusterFile(String token, @Nullable String adminToken, @Nullable String caCertificate, List<Node> nodes) {
@@ -128,7 +139,7 @@ public record ClusterFile(
     }
 
     public ClusterFile withNodes(List<Node> newNodes) {
-        return new ClusterFile(clusterId, token, adminToken, caCertificate, newNodes);
+        return new ClusterFile(clusterId, token, adminToken, caCertificate, newNodes, zone);
     }
 
     @Override
@@ -158,7 +169,8 @@ public record ClusterFile(
                 getString(root, "token"),
                 findString(root, "adminToken"),
                 findString(root, "caCertificate"),
-                nodes);
+                nodes,
+                findString(root, "zone"));
     }
 
     private static @Nullable UUID findClusterId(JsonNode root) {

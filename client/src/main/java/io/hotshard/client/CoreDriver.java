@@ -107,7 +107,7 @@ final class CoreDriver {
                 addresses,
                 cluster.clusterId(),
                 token,
-                options,
+                options.zone() == null ? options.withZone(cluster.zone()) : options,
                 connector,
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEED_SOURCE.nextLong()));

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ public final class Directory {
     private final List<List<Integer>> replicaNodeIdsByShard;
     private final RangeMap rangeMap;
     private final RelayCandidates relayCandidates;
+    private final NodeZones zones;
     private final BitSet relayCandidateIds = new BitSet();
 
     /**
@@ -37,18 +39,36 @@ public final class Directory {
                         List.of()));
     }
 
+    /** Creates a directory without named zones. */
     public Directory(
             long version,
             List<String> nodeAddresses,
             List<List<Integer>> replicaNodeIdsByShard,
             RangeMap rangeMap,
             RelayCandidates relayCandidates) {
+        this(
+                version,
+                nodeAddresses,
+                replicaNodeIdsByShard,
+                rangeMap,
+                relayCandidates,
+                new NodeZones(Collections.nCopies(nodeAddresses.size(), NodeZones.UNNAMED)));
+    }
+
+    public Directory(
+            long version,
+            List<String> nodeAddresses,
+            List<List<Integer>> replicaNodeIdsByShard,
+            RangeMap rangeMap,
+            RelayCandidates relayCandidates,
+            NodeZones zones) {
         this.version = version;
         this.nodeAddresses = List.copyOf(nodeAddresses);
         this.replicaNodeIdsByShard =
                 replicaNodeIdsByShard.stream().map(List::copyOf).toList();
         this.rangeMap = rangeMap;
         this.relayCandidates = relayCandidates;
+        this.zones = zones;
         relayCandidates.spareNodeIds().forEach(relayCandidateIds::set);
         relayCandidates.generalNodeIds().forEach(relayCandidateIds::set);
     }
@@ -70,6 +90,10 @@ public final class Directory {
 
     public String getNodeAddress(int nodeId) {
         return nodeAddresses.get(nodeId);
+    }
+
+    public NodeZones getZones() {
+        return zones;
     }
 
     public int getShardCount() {
@@ -113,7 +137,8 @@ public final class Directory {
 
     /** Returns this version with one range corrected, as a redirect reported it. */
     public Directory withRange(ShardRange range) {
-        return new Directory(version, nodeAddresses, replicaNodeIdsByShard, rangeMap.withRange(range), relayCandidates);
+        return new Directory(
+                version, nodeAddresses, replicaNodeIdsByShard, rangeMap.withRange(range), relayCandidates, zones);
     }
 
     public byte[] encodeFrame() {
@@ -131,6 +156,7 @@ public final class Directory {
         writeIds(writer, relayCandidates.generalNodeIds());
         writeIds(writer, relayCandidates.saleShardIds());
         writer.writeVarLong(relayCandidates.activeNodeCount());
+        zones.encode(writer);
         return writer.toByteArray();
     }
 
@@ -152,7 +178,15 @@ public final class Directory {
                 readNodeIds(reader, addresses.size()),
                 readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size())),
                 requireBelow("activeNodeCount", reader.readVarInt(), addresses.size() + 1));
-        return new Directory(version, addresses, shards, new RangeMap(ranges), candidates);
+        return new Directory(
+                version, addresses, shards, new RangeMap(ranges), candidates, readZones(reader, addresses.size()));
+    }
+
+    private static NodeZones readZones(ByteReader reader, int nodeCount) {
+        List<String> names = readList(reader, reader::readString);
+        return new NodeZones(IntStream.range(0, nodeCount)
+                .mapToObj(nodeId -> names.get(requireBelow("zoneIndex", reader.readVarInt(), names.size())))
+                .toList());
     }
 
     private static void writeIds(ByteWriter writer, List<Integer> ids) {

@@ -149,10 +149,10 @@ final class RelayScenarioTest {
     @Test
     void opensFewConnectionsAtStartOfSaleAndAtFailover() {
         startCluster(100);
+        NodeGrid grid = new NodeGrid(cluster.getDirectory());
         Map<Integer, Set<Integer>> peerNodeIdsByNodeId = new HashMap<>();
         cluster.getNetwork().setFrameFilter((senderNodeId, receiverNodeId, frame) -> {
-            if (!NodeGrid.areNeighbors(senderNodeId, receiverNodeId)
-                    && Frames.getType(frame) != FrameType.REPLICATION) {
+            if (!grid.areNeighbors(senderNodeId, receiverNodeId) && Frames.getType(frame) != FrameType.REPLICATION) {
                 peerNodeIdsByNodeId
                         .computeIfAbsent(senderNodeId, _ -> new TreeSet<>())
                         .add(receiverNodeId);

@@ -91,6 +91,7 @@ public final class ClientCore {
         this.random = random;
         this.pool = new ConnectionPool(
                 seedAddressesByNodeId, clusterId, token, connector, clock, random, new EventHandler());
+        pool.setZone(options.zone());
         this.routes = new RoutingTable(options, pool);
     }
 

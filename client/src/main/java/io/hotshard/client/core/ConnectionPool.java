@@ -8,12 +8,12 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.protocol.NodeZones;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -68,7 +68,7 @@ final class ConnectionPool {
     private final DirectoryRefresher refresher;
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
     private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
-    private final Map<NodeConnection, Long> relayRanksByNode = new HashMap<>();
+    private final RelayRanking relayRanking;
     /** The nodes of an earlier directory that a cluster restored from copies does not have. */
     private final Map<Integer, String> formerAddressesByNodeId = new HashMap<>();
 
@@ -83,6 +83,7 @@ final class ConnectionPool {
     private @Nullable Directory directory;
     private List<Integer> contactNodeIds;
     private int localNodeId = Frames.NO_NODE;
+    private @Nullable String zone;
     private boolean keepAllOpen;
     private int seedIndex;
     private long nextSeedTimeNs;
@@ -105,6 +106,7 @@ final class ConnectionPool {
         this.clock = clock;
         this.random = random;
         this.handler = handler;
+        this.relayRanking = new RelayRanking(random);
         this.seedIndex = random.nextInt(seedNodeIds.size());
         this.contactNodeIds = seedNodeIds;
         this.refresher = new DirectoryRefresher(this, seedIndex);
@@ -120,8 +122,8 @@ final class ConnectionPool {
     }
 
     /**
-     * Connects to the usable relay of shardId that this client prefers, and returns it, or null if there is none. Each
-     * client ranks the nodes at random, so the clients of a failed relay spread over all the others.
+     * Connects to the usable relay of shardId that this client prefers, and returns it, or null if there is none. Unless
+     * the relay is in the client's zone, this also connects to a standby in another zone.
      */
     @Nullable
     NodeConnection openRelay(int shardId, @Nullable NodeConnection leader, int leaderLoad, long nowNs) {
@@ -133,16 +135,26 @@ final class ConnectionPool {
                 || directory.getReplicaNodeIds(shardId).contains(localNodeId)) {
             return null;
         }
-        NodeConnection relay = relayNodeIds.stream()
+        NodeZones zones = directory.getZones();
+        List<Integer> localNodeIds =
+                zones.selectLocalRelays(zone != null ? zone : zones.getZone(localNodeId), relayNodeIds);
+        List<NodeConnection> relays = relayNodeIds.stream()
                 .map(this::getNode)
                 .filter(node -> node != leader && node.canRelay(leaderLoad, nowNs))
-                .min(Comparator.comparingLong(
-                        node -> relayRanksByNode.computeIfAbsent(node, unused -> random.nextLong())))
-                .orElse(null);
+                .toList();
+        NodeConnection relay = relayRanking.selectRelay(relays, localNodeIds, zones);
         if (relay != null) {
             relay.ensureOpen(nowNs);
+            NodeConnection standby = relayRanking.selectStandby(relays, relay, zones);
+            if (standby != null && !localNodeIds.contains(relay.getNodeId())) {
+                standby.ensureOpen(nowNs);
+            }
         }
         return relay;
+    }
+
+    void recordRelayFailure(NodeConnection relay) {
+        relayRanking.recordFailure(Objects.requireNonNull(directory).getZones().getZone(relay.getNodeId()));
     }
 
     /** Returns whether both the application and the cluster have prepared for a crowd at shardId. */
@@ -168,6 +180,10 @@ final class ConnectionPool {
 
     void setLocalNodeId(int nodeId) {
         localNodeId = nodeId;
+    }
+
+    void setZone(@Nullable String value) {
+        zone = value;
     }
 
     void keepAllNodesOpen() {

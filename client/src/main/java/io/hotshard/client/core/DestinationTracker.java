@@ -298,6 +298,7 @@ final class DestinationTracker {
 
     private void leaveFailedRelay(NodeConnection failedRelay, long nowNs) {
         failedRelay.avoidAsRelay(Integer.MAX_VALUE, nowNs + FAILED_RELAY_RETRY_DELAY_NS);
+        pool.recordRelayFailure(failedRelay);
         leaveRelay(nowNs);
     }
 

@@ -7,19 +7,21 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import io.hotshard.client.EchoApplication;
 import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.NodeZones;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.protocol.RelayFrame;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The shard's only replica is on node 0, and nodes 1 and 2 are its reserved relays. */
+/** The shard's only replica is on node 0, and nodes 1 and 2 are its reserved relays. Each has its own zone. */
 class ExpectedCrowdTest {
     private static final int LEADER_NODE_ID = 0;
 
-    private final FakeCluster cluster = new FakeCluster(ClientOptions.DEFAULT, 1);
+    private FakeCluster cluster = new FakeCluster(ClientOptions.DEFAULT, 1);
 
     @BeforeEach
     void announceSale() {
@@ -28,7 +30,8 @@ class ExpectedCrowdTest {
                 FakeCluster.ADDRESSES,
                 List.of(List.of(LEADER_NODE_ID)),
                 RangeMap.divideEqually(1),
-                new RelayCandidates(List.of(1, 2), List.of(), List.of(0)));
+                new RelayCandidates(List.of(1, 2), List.of(), List.of(0)),
+                new NodeZones(List.of("zone0", "zone1", "zone2")));
         // To its clients, a relay is the leader.
         Arrays.setAll(cluster.leaderViews, nodeId -> nodeId);
     }
@@ -63,6 +66,25 @@ class ExpectedCrowdTest {
     }
 
     @Test
+    void prefersRelayOfItsZoneAndOpensNoStandby() {
+        for (int relayNodeId : List.of(1, 2)) {
+            prepareClient("zone" + relayNodeId);
+            assertEquals(relayNodeId, sendCall().nodeId);
+            assertEquals(2, cluster.connections.size());
+        }
+    }
+
+    @Test
+    void opensStandbyInAnotherZoneWithoutZone() {
+        prepareClient(null);
+        assertEquals(3, cluster.connections.size());
+        int relayNodeId = sendCall().nodeId;
+        cluster.nodeStates[relayNodeId] = FakeCluster.NodeState.UNRESPONSIVE;
+        assertEquals(3 - relayNodeId, sendCall().nodeId);
+        assertEquals(3, cluster.connections.size());
+    }
+
+    @Test
     void sendsBulkCallToLeader() {
         prepareClient();
         assertNotEquals(LEADER_NODE_ID, sendCall().nodeId);
@@ -74,6 +96,12 @@ class ExpectedCrowdTest {
         assertNotNull(completion.result);
         assertEquals(2, cluster.attempts.size());
         assertEquals(LEADER_NODE_ID, cluster.attempts.get(1).connection().nodeId);
+    }
+
+    private void prepareClient(String zone) {
+        cluster = new FakeCluster(ClientOptions.DEFAULT.withZone(zone), 1, Map.of(0, FakeCluster.ADDRESSES.get(0)));
+        announceSale();
+        prepareClient();
     }
 
     private void prepareClient() {

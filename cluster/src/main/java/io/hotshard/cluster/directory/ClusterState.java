@@ -2,6 +2,7 @@ package io.hotshard.cluster.directory;
 
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.NodeZones;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.protocol.ShardRange;
@@ -219,6 +220,8 @@ public final class ClusterState {
                 .flatMap(shard -> shard.ranges().stream())
                 .sorted(Comparator.comparingLong(ShardRange::firstHash))
                 .toList();
+        NodeZones zones =
+                new NodeZones(getNodes().stream().map(NodeRecord::getNamedZone).toList());
         return new Directory(
                 version,
                 getNodes().stream().map(NodeRecord::address).toList(),
@@ -226,15 +229,18 @@ public final class ClusterState {
                         .map(shard -> shard.replicas().getNodeIds())
                         .toList(),
                 new RangeMap(ranges),
-                createRelayCandidates());
+                createRelayCandidates(zones),
+                zones);
     }
 
-    private RelayCandidates createRelayCandidates() {
+    /** A shard's relays are consecutive candidates, so the order spreads them over the zones. */
+    private RelayCandidates createRelayCandidates(NodeZones zones) {
         Set<Integer> occupiedNodeIds = collectNodeIds(shard -> !shard.isSpare());
         List<Integer> announcedShardIds = listShardIds(ShardRecord::isIsolatedByOperator);
         return new RelayCandidates(
-                listNodeIds(node -> node.isActive() && node.reserved() && !occupiedNodeIds.contains(node.nodeId())),
-                listNodeIds(NodeRecord::acceptsGeneralShards),
+                zones.interleaveZones(listNodeIds(
+                        node -> node.isActive() && node.reserved() && !occupiedNodeIds.contains(node.nodeId()))),
+                zones.interleaveZones(listNodeIds(NodeRecord::acceptsGeneralShards)),
                 announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds,
                 listNodeIds(NodeRecord::isActive).size());
     }

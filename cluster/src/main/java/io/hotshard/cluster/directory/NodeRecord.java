@@ -1,5 +1,7 @@
 package io.hotshard.cluster.directory;
 
+import io.hotshard.protocol.NodeZones;
+
 /**
  * A node's entry in the directory. It stays after the node's removal, so that no ID is used twice.
  *
@@ -32,6 +34,11 @@ public record NodeRecord(
     /** Returns whether the node can receive replicas of any shard. */
     public boolean acceptsGeneralShards() {
         return isActive() && !reserved;
+    }
+
+    /** Returns the zone that the operator has named, or {@link NodeZones#UNNAMED}. */
+    public String getNamedZone() {
+        return zone.equals(machine) ? NodeZones.UNNAMED : zone;
     }
 
     public NodeRecord withState(State newState) {

@@ -58,6 +58,6 @@ public final class CertificateRenewal {
     private static ClusterFile replaceAuthority(ClusterFile file, CertificateAuthority authority)
             throws IOException, GeneralSecurityException {
         String bundle = authority.replaceInBundle(Objects.requireNonNullElse(file.caCertificate(), ""));
-        return new ClusterFile(file.clusterId(), file.token(), file.adminToken(), bundle, file.nodes());
+        return new ClusterFile(file.clusterId(), file.token(), file.adminToken(), bundle, file.nodes(), file.zone());
     }
 }

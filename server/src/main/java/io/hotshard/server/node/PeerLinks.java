@@ -89,13 +89,14 @@ final class PeerLinks implements NodeTransport {
                         RelayAssignment.listPeerNodeIds(state.getDirectory(), shard.shardId(), nodeId).stream());
         Set<Integer> shardPeerIds = Stream.concat(replicaPeerIds, relayPeerIds).collect(Collectors.toSet());
         boolean isMember = state.getNodes().stream().anyMatch(node -> node.nodeId() == nodeId && !node.isRemoved());
+        NodeGrid grid = new NodeGrid(state.getDirectory());
         boolean isFullMesh = NodeGrid.isFullMesh(
                 state.getNodes().stream().filter(node -> !node.isRemoved()).count());
         loop.execute(() -> {
             for (NodeRecord peer : state.getNodes()) {
                 boolean eager = peer.nodeId() != nodeId
                         && !peer.isRemoved()
-                        && ((isMember && (isFullMesh || NodeGrid.areNeighbors(nodeId, peer.nodeId())))
+                        && ((isMember && (isFullMesh || grid.areNeighbors(nodeId, peer.nodeId())))
                                 || shardPeerIds.contains(peer.nodeId()));
                 getLink(peer.nodeId()).configureLink(peer, eager);
             }

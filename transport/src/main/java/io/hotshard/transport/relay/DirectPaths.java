@@ -65,7 +65,7 @@ final class DirectPaths {
     DirectPaths(RelayContext context) {
         this.context = context;
         this.paths = new NodeTable<>(
-                id -> new Path(NodeGrid.areNeighbors(context.nodeId, id) ? State.CONNECTED : State.UNCONNECTED));
+                id -> new Path(context.grid.areNeighbors(context.nodeId, id) ? State.CONNECTED : State.UNCONNECTED));
     }
 
     /** Any thread. */
@@ -143,6 +143,6 @@ final class DirectPaths {
 
     void handleDisconnect(int nodeId) {
         paths.getValue(nodeId).state =
-                NodeGrid.areNeighbors(context.nodeId, nodeId) ? State.SUSPECTED : State.UNCONNECTED;
+                context.grid.areNeighbors(context.nodeId, nodeId) ? State.SUSPECTED : State.UNCONNECTED;
     }
 }

@@ -68,23 +68,23 @@ final class Intermediaries {
                 && selection.nodeId != senderNodeId
                 && nowNs < selection.expiryNs
                 && paths.isDirect(selection.nodeId);
-        if (hasReturnPath || NodeGrid.areNeighbors(context.nodeId, targetNodeId)) {
+        if (hasReturnPath || context.grid.areNeighbors(context.nodeId, targetNodeId)) {
             return selectNodeId(targetNodeId, nowNs);
         }
         return Stream.of(
-                        NodeGrid.getCommonNeighborId(context.nodeId, targetNodeId),
-                        NodeGrid.getCommonNeighborId(targetNodeId, context.nodeId))
+                        context.grid.findCommonNeighborId(context.nodeId, targetNodeId),
+                        context.grid.findCommonNeighborId(targetNodeId, context.nodeId))
                 .filter(nodeId -> nodeId != senderNodeId && canForward(nodeId))
-                .min(Comparator.<Integer, Boolean>comparing(nodeId -> NodeGrid.areNeighbors(senderNodeId, nodeId))
+                .min(Comparator.<Integer, Boolean>comparing(nodeId -> context.grid.areNeighbors(senderNodeId, nodeId))
                         .thenComparing(nodeId -> isBusy(nodeId, nowNs)))
                 .orElseGet(() -> selectNodeId(targetNodeId, nowNs));
     }
 
     /** Returns the next node on the grid's path to targetNodeId, however busy it is, or NO_NODE if it is unusable. */
     int findGridHop(int targetNodeId) {
-        int nodeId = NodeGrid.areNeighbors(context.nodeId, targetNodeId)
+        int nodeId = context.grid.areNeighbors(context.nodeId, targetNodeId)
                 ? targetNodeId
-                : NodeGrid.getCommonNeighborId(context.nodeId, targetNodeId);
+                : context.grid.findCommonNeighborId(context.nodeId, targetNodeId);
         return canForward(nodeId) ? nodeId : Frames.NO_NODE;
     }
 
@@ -135,20 +135,21 @@ final class Intermediaries {
         if (Math.max(context.nodeId, targetNodeId) >= nodeCount) {
             return Frames.NO_NODE;
         }
-        if (selection.failedNodeIds.isEmpty() && !NodeGrid.areNeighbors(context.nodeId, targetNodeId)) {
-            int nodeId = NodeGrid.getCommonNeighborId(context.nodeId, targetNodeId);
+        if (selection.failedNodeIds.isEmpty() && !context.grid.areNeighbors(context.nodeId, targetNodeId)) {
+            int nodeId = context.grid.findCommonNeighborId(context.nodeId, targetNodeId);
             if (canForward(nodeId) && !isBusy(nodeId, nowNs)) {
                 return nodeId;
             }
         }
-        Stream<Integer> neighborIds = NodeGrid.streamIntermediaries(context.nodeId, targetNodeId, nodeCount)
+        Stream<Integer> neighborIds = context.grid
+                .streamIntermediaries(context.nodeId, targetNodeId)
                 .filter(this::canForward)
                 .boxed()
                 .sorted(createCandidateComparator(targetNodeId, nowNs));
         // IDs are never reused, so after many replacements a node can have few neighbors or none.
         Stream<Integer> otherIds = IntStream.range(0, nodeCount)
                 .filter(nodeId -> nodeId != context.nodeId && nodeId != targetNodeId)
-                .filter(nodeId -> !NodeGrid.areNeighbors(context.nodeId, nodeId) && canForward(nodeId))
+                .filter(nodeId -> !context.grid.areNeighbors(context.nodeId, nodeId) && canForward(nodeId))
                 .boxed();
         List<Integer> nodeIds = Stream.concat(neighborIds, otherIds).toList();
         if (selection.failedNodeIds.containsAll(nodeIds)) {
@@ -163,7 +164,7 @@ final class Intermediaries {
     /** Adjacent nodes often fail together, so after a failure the latest answer decides between paths of equal cost. */
     private Comparator<Integer> createCandidateComparator(int targetNodeId, long nowNs) {
         Comparator<Integer> byCost = Comparator.<Integer, Boolean>comparing(nodeId -> isBusy(nodeId, nowNs))
-                .thenComparing(nodeId -> !NodeGrid.areNeighbors(nodeId, targetNodeId));
+                .thenComparing(nodeId -> !context.grid.areNeighbors(nodeId, targetNodeId));
         return nowNs < lastFailureExpiryNs
                 ? byCost.thenComparing(
                         nodeId -> lastAnswerNsByNodeId.getOrDefault(nodeId, Long.MIN_VALUE), Comparator.reverseOrder())
@@ -171,7 +172,7 @@ final class Intermediaries {
     }
 
     private boolean canForward(int nodeId) {
-        return context.directory.canRelay(nodeId) && paths.isDirect(nodeId);
+        return nodeId != Frames.NO_NODE && context.directory.canRelay(nodeId) && paths.isDirect(nodeId);
     }
 
     private boolean isBusy(int nodeId, long nowNs) {

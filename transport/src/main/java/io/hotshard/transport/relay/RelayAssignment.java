@@ -1,15 +1,47 @@
 package io.hotshard.transport.relay;
 
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.NodeZones;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Divides the nodes among the relays of one shard, for the frames that they exchange with its leader. Immutable. */
+/**
+ * Divides the nodes among the relays of one shard, for the frames that they exchange with its leader. A node prefers the
+ * relays of its own zone, so the loss of another zone does not break its path. Immutable.
+ */
 public final class RelayAssignment {
-    private final int[] relayNodeIds;
+    /** The relays that the nodes of one zone try first, and the rest. */
+    private static final class Preference {
+        final int[] localNodeIds;
+        final int[] remoteNodeIds;
 
-    RelayAssignment(List<Integer> relayNodeIds) {
-        this.relayNodeIds = relayNodeIds.stream().mapToInt(Integer::intValue).toArray();
+        Preference(List<Integer> localNodeIds, List<Integer> remoteNodeIds) {
+            this.localNodeIds =
+                    localNodeIds.stream().mapToInt(Integer::intValue).toArray();
+            this.remoteNodeIds =
+                    remoteNodeIds.stream().mapToInt(Integer::intValue).toArray();
+        }
+    }
+
+    private final NodeZones zones;
+    private final Map<String, Preference> preferencesByZone = new HashMap<>();
+    private final Preference defaultPreference;
+
+    RelayAssignment(List<Integer> relayNodeIds, NodeZones zones) {
+        this.zones = zones;
+        this.defaultPreference = new Preference(List.of(), relayNodeIds);
+        for (int relayNodeId : relayNodeIds) {
+            preferencesByZone.computeIfAbsent(zones.getZone(relayNodeId), zone -> {
+                List<Integer> localNodeIds = zones.selectLocalRelays(zone, relayNodeIds);
+                return new Preference(
+                        localNodeIds,
+                        relayNodeIds.stream()
+                                .filter(id -> !localNodeIds.contains(id))
+                                .toList());
+            });
+        }
     }
 
     /** Returns the nodes to which nodeId needs a connection while shardId is busy. */
@@ -19,7 +51,7 @@ public final class RelayAssignment {
         if (relayNodeIds.isEmpty() || replicaNodeIds.contains(nodeId)) {
             return relayNodeIds;
         }
-        RelayAssignment assignment = new RelayAssignment(relayNodeIds);
+        RelayAssignment assignment = new RelayAssignment(relayNodeIds, directory.getZones());
         if (!relayNodeIds.contains(nodeId)) {
             return List.of(assignment.getRelayNodeId(nodeId, 0));
         }
@@ -30,12 +62,20 @@ public final class RelayAssignment {
     }
 
     int getRelayCount() {
-        return relayNodeIds.length;
+        return defaultPreference.remoteNodeIds.length;
     }
 
     /** Returns the relay of nodeId after skippedCount others were unusable. A relay is its own first choice. */
     int getRelayNodeId(int nodeId, int skippedCount) {
-        int firstIndex = nodeId;
+        Preference preference = preferencesByZone.getOrDefault(zones.getZone(nodeId), defaultPreference);
+        int offset = skippedCount % getRelayCount();
+        return offset < preference.localNodeIds.length
+                ? selectRelay(preference.localNodeIds, nodeId, zones.getIndexInZone(nodeId), offset)
+                : selectRelay(preference.remoteNodeIds, nodeId, nodeId, offset - preference.localNodeIds.length);
+    }
+
+    private static int selectRelay(int[] relayNodeIds, int nodeId, int defaultIndex, int skippedCount) {
+        int firstIndex = defaultIndex;
         for (int index = 0; index < relayNodeIds.length; index++) {
             if (relayNodeIds[index] == nodeId) {
                 firstIndex = index;

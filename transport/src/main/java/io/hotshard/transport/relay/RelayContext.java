@@ -18,6 +18,7 @@ final class RelayContext {
     final RelayHost host;
     final CrowdLoad load = new CrowdLoad();
     volatile Directory directory = new Directory(0, List.of(), List.of(), RangeMap.divideEqually(1));
+    volatile NodeGrid grid = new NodeGrid(directory);
 
     RelayContext(int nodeId, int framesPerSecond, RelayHost host) {
         this.nodeId = nodeId;

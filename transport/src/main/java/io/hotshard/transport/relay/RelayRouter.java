@@ -52,6 +52,9 @@ public final class RelayRouter {
     }
 
     public void updateDirectory(Directory directory) {
+        if (!directory.getZones().equals(context.directory.getZones())) {
+            context.grid = new NodeGrid(directory);
+        }
         context.directory = directory;
         linkDriver.deliverInput(linkRelays::handleDirectoryChange);
     }

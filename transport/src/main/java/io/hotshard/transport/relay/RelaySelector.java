@@ -2,6 +2,7 @@ package io.hotshard.transport.relay;
 
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.NodeZones;
 import java.util.List;
 
 /**
@@ -21,7 +22,7 @@ final class RelaySelector {
     private final CrowdDetector detector;
     private final AnswerMonitor answers;
     private final NodeTable<Relay> relays = new NodeTable<>(nodeId -> new Relay());
-    private RelayAssignment assignment = new RelayAssignment(List.of());
+    private RelayAssignment assignment = new RelayAssignment(List.of(), new NodeZones(List.of()));
     private volatile boolean hasSale;
     private volatile long crowdEndNs = Long.MIN_VALUE;
 
@@ -112,8 +113,10 @@ final class RelaySelector {
     }
 
     private void assignRelays(int shardId) {
-        assignment = new RelayAssignment(context.directory.getRelayNodeIds(shardId).stream()
-                .filter(nodeId -> nodeId != context.nodeId)
-                .toList());
+        assignment = new RelayAssignment(
+                context.directory.getRelayNodeIds(shardId).stream()
+                        .filter(nodeId -> nodeId != context.nodeId)
+                        .toList(),
+                context.directory.getZones());
     }
 }
