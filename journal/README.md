@@ -141,6 +141,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [A clock step expired recent results below a wrong floor of a1e7bf5d](bugs/clocks-and-ids/clock-step-below-old-floor.md)
 - [A clock step deleted the parts of an upload in progress](bugs/clocks-and-ids/clock-step-deletes-upload.md)
+- [Interval loans kept IDs needlessly, and starved calls that select a row by the time](bugs/clocks-and-ids/interval-loan-regressions.md)
 - [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
 - [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
 - [A scheduled call ran before its time after a correction of the clocks](bugs/clocks-and-ids/parked-call-runs-before-its-time.md)

@@ -90,8 +90,8 @@ One event's inserts into one remote ledger now share one loan after another, lik
 
 ## Deleted and kept
 
-Planned times, the held time of `Leader`, the lock's turns and `IdOrderingRunner` are gone. A call whose partition or existing row depends on the exact
-millisecond therefore repeats until it matches, and can time out. `RetainedIds` stays, because the argument above also holds for a scheduled call's ID
+`IdOrderingRunner` is gone. Deleting planned times, the held time of `Leader` and the lock's turns was a mistake, and they are
+[back](../bugs/clocks-and-ids/interval-loan-regressions.md). `RetainedIds` stays, because the argument above also holds for a scheduled call's ID
 (`commitsIfSecondCallIsScheduledAfterLoan`). `Starvation` keeps those IDs and the backoff of `PartitionLock`, which changing partitions still need.
 The known issues of `ChangingRowKeyTest` and `SystemClockKeyTest` remain for changing partitions and existing rows, with new expected failures.
 

@@ -12,7 +12,9 @@ writes, and each ID with a counter of its home partition. It found no lost, dupl
 | During a backup, and after its restore | 5,975 |
 | After b781a51f was killed under load and upgraded | 7,012 |
 
-## Open bugs
+## Bugs
+
+Both are [fixed](../bugs/clocks-and-ids/interval-loan-regressions.md).
 
 - **A call whose time selects an existing remote row does not commit.** With 256 rows and the key `getTimeMs() % 256`, two concurrent calls were still
   unfinished after 20 s in three of three runs. They commit if some rows are absent. b781a51f served 516 of 516, in 19 ms on average. The cause is the deletion of planned times.

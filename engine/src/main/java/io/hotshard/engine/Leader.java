@@ -37,6 +37,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.transport.CallHandler;
 import io.hotshard.transport.StreamReceiver;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class Leader {
     /** A group also ends at this many bytes of arguments, which decoding can multiply by 30. */
     private static final int GROUP_ARGUMENT_BYTES = 256 * 1024;
 
+    private static final long MAX_HELD_TIME_LAG_MS = 100;
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
     /** About how many buffers and caches {@link #trimBuffersIfIdle} limits. */
@@ -91,6 +93,8 @@ final class Leader {
 
     private long nextTimerNs;
     private boolean hasCurrentTime;
+    /** Whether this slice stops at a parked call's planned time. New calls may have arrived after it, so none starts. */
+    private boolean isTimeHeld;
 
     private boolean isExportRound;
     private int groupArgumentBytes;
@@ -292,7 +296,14 @@ final class Leader {
         boolean released = pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
         long quorumTimeMs = replica.getQuorumTimeMs();
         hasCurrentTime = quorumTimeMs != Replica.UNKNOWN_TIME;
-        metadata.advanceTime(quorumTimeMs, nowNs);
+        long plannedTimeMs = executor.getPlannedTimeMs();
+        isTimeHeld = canExecute
+                && !isTimeHeld
+                && hasCurrentTime
+                && plannedTimeMs > metadata.getTimeMs()
+                && plannedTimeMs < quorumTimeMs
+                && quorumTimeMs - plannedTimeMs <= MAX_HELD_TIME_LAG_MS;
+        metadata.advanceTime(isTimeHeld ? plannedTimeMs : quorumTimeMs, nowNs);
         if (nowNs >= nextTimerNs) {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
             continueWitnessCheck(nowNs);
@@ -354,7 +365,7 @@ final class Leader {
         witnessCheck.sendDueReports(directory.get().getVersion(), nowNs);
         long deadlineNs = Math.min(links.flushLinks(canExecute && hasWork(nowNs), nowNs), nextTimerNs);
         if (canExecute) {
-            deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs());
+            deadlineNs = Math.min(deadlineNs, isTimeHeld || hasWork(nowNs) ? nowNs : getNextPacedWorkNs(nowNs));
         }
         deadlineNs = Math.min(deadlineNs, Math.max(nowNs, executor.getExportPollNs()));
         wasTransferring = replica.isTransferringLeadership();
@@ -378,15 +389,18 @@ final class Leader {
         return pipeline.isOpenBatchFull() || !metadata.canAllocateIds() ? Long.MAX_VALUE : moves.getNextStepNs();
     }
 
-    private long getNextPacedWorkNs() {
+    private long getNextPacedWorkNs(long nowNs) {
         if (!canStartCall()) {
             return getNextMoveStepNs();
         }
-        return Math.min(getNextMoveStepNs(), executor.getDueCallStartNs());
+        long plannedDelayMs = Math.clamp(executor.getPlannedTimeMs() - metadata.getTimeMs(), 1, MAX_HELD_TIME_LAG_MS);
+        return Math.min(
+                Math.min(getNextMoveStepNs(), executor.getDueCallStartNs()),
+                nowNs + TimeUnit.MILLISECONDS.toNanos(plannedDelayMs));
     }
 
     private boolean hasWork(long nowNs) {
-        return canStartCall() && (executor.canResumeCall() || hasNewCalls(nowNs));
+        return canStartCall() && (executor.canResumeCall() || (!isTimeHeld && hasNewCalls(nowNs)));
     }
 
     private boolean hasNewCalls(long nowNs) {
@@ -416,7 +430,9 @@ final class Leader {
                 return;
             }
         }
-
+        if (isTimeHeld) {
+            return;
+        }
         // Pages can fill the batch, so calls get every other round to themselves.
         isExportRound = !isExportRound;
         if (isExportRound) {

@@ -35,14 +35,23 @@ final class ChangingRowKeyTest {
         // In these three, the counter selects the partition, so no interval contains the next key.
         HOME_COUNTER_AS_PARTITION,
         SHARED_COUNTER_AS_PARTITION,
-        TIME_AND_HOME_COUNTER_AS_PARTITION;
+        TIME_AND_HOME_COUNTER_AS_PARTITION,
+        // In these two, the time selects the partition.
+        TIME_AS_PARTITION,
+        SUM_OF_TIME_AND_HOME_COUNTER_AS_PARTITION;
 
         boolean hasSharedCounter() {
             return this == SHARED_COUNTER || this == SHARED_COUNTER_AS_PARTITION;
         }
 
-        boolean selectsPartition() {
-            return compareTo(HOME_COUNTER_AS_PARTITION) >= 0;
+        long computePartitionOffset(long number, long timeMs) {
+            return switch (this) {
+                case TIME, HOME_COUNTER, TIME_AND_HOME_COUNTER, SHARED_COUNTER -> 0;
+                case HOME_COUNTER_AS_PARTITION, SHARED_COUNTER_AS_PARTITION, TIME_AND_HOME_COUNTER_AS_PARTITION ->
+                    number;
+                case TIME_AS_PARTITION -> timeMs;
+                case SUM_OF_TIME_AND_HOME_COUNTER_AS_PARTITION -> timeMs + 100_000 * number;
+            };
         }
     }
 
@@ -81,8 +90,8 @@ final class ChangingRowKeyTest {
                     context.put(COUNTERS, new Counter(order.shopId(), number));
                 }
                 long timeMs = context.getTimeMs();
-                long userId =
-                        Scenario.getNeighborId(order.userId(), order.keySource().selectsPartition() ? number : 0);
+                long userId = Scenario.getNeighborId(
+                        order.userId(), order.keySource().computePartitionOffset(number, timeMs));
                 Entry entry = new Entry(userId, computeKey(order.keySource(), number, timeMs), number, timeMs);
                 context.put(ENTRIES, entry);
                 return Result.ok(entry);
@@ -173,9 +182,9 @@ final class ChangingRowKeyTest {
         assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS / 2));
     }
 
-    @Test
-    void commitsManyConcurrentCallsIfKeyDependsOnTimeAndRow() {
-        KeySource keySource = KeySource.TIME_AND_HOME_COUNTER;
+    @ParameterizedTest
+    @EnumSource(names = {"TIME_AND_HOME_COUNTER", "SUM_OF_TIME_AND_HOME_COUNTER_AS_PARTITION"})
+    void commitsManyConcurrentCallsIfKeyDependsOnTimeAndRow(KeySource keySource) {
         List<Supplier<CallOutcome<Entry>>> calls = new ArrayList<>();
         for (int index = 0; index < 250; index++) {
             calls.add(submitCall(APPEND, createRemoteOrder(index % REMOTE_CALL_COUNT, keySource)));
@@ -193,9 +202,9 @@ final class ChangingRowKeyTest {
     }
 
     /** Each step of the clocks moves the call's key far ahead. */
-    @Test
-    void commitsBesideLocalCallsAfterSeveralMisses() {
-        KeySource keySource = KeySource.TIME_AND_HOME_COUNTER;
+    @ParameterizedTest
+    @EnumSource(names = {"TIME_AND_HOME_COUNTER", "SUM_OF_TIME_AND_HOME_COUNTER_AS_PARTITION"})
+    void commitsBesideLocalCallsAfterSeveralMisses(KeySource keySource) {
         var _ = submitCall(APPEND_LATER, createRemoteOrder(0, keySource));
         for (int ms = 0; ms < STEP_COUNT; ms++) {
             long offsetMs = 150L * ms;
@@ -294,7 +303,10 @@ final class ChangingRowKeyTest {
         return switch (keySource) {
             case TIME, TIME_AND_HOME_COUNTER_AS_PARTITION -> timeMs;
             case HOME_COUNTER, SHARED_COUNTER -> number;
-            case HOME_COUNTER_AS_PARTITION, SHARED_COUNTER_AS_PARTITION -> 0;
+            case HOME_COUNTER_AS_PARTITION,
+                    SHARED_COUNTER_AS_PARTITION,
+                    TIME_AS_PARTITION,
+                    SUM_OF_TIME_AND_HOME_COUNTER_AS_PARTITION -> 0;
             case TIME_AND_HOME_COUNTER -> timeMs * 100_000 + number;
         };
     }

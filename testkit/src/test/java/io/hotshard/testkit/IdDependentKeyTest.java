@@ -1,7 +1,6 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.PARTITION;
-import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -13,7 +12,9 @@ import io.hotshard.api.PartitionId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -21,8 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** One call computes a borrowed row from its transaction ID, while a stream of local calls takes later IDs. */
 final class IdDependentKeyTest {
@@ -34,7 +33,12 @@ final class IdDependentKeyTest {
         HASHED,
         REMAINDER,
         QUOTIENT,
+        QUOTIENT_AND_ID,
+        OVERFLOWING,
+        RANDOM,
+        RANDOM_AND_ID,
         TIME_REMAINDER,
+        TIME_PARTITION,
         PARTITION
     }
 
@@ -52,6 +56,7 @@ final class IdDependentKeyTest {
     private static final int FOREIGN_ROW_COUNT = 20_000;
     private static final int ROWS_PER_FILL = 50;
     private static final int CALL_COUNT = 5;
+    private static final Random RANDOM = new Random();
 
     private static final Table<Sequence> SEQUENCES = Table.define(1, "sequences", PARTITION, Sequence.class);
     private static final Table<Entry> ENTRIES = Table.defineLendable(2, "entries", PARTITION, Entry.class);
@@ -78,6 +83,12 @@ final class IdDependentKeyTest {
                     case HASHED -> new Entry(order.userId(), id * 0x9E3779B97F4A7C15L, 0);
                     case REMAINDER -> new Entry(order.userId(), id % 4096, 0);
                     case QUOTIENT -> new Entry(order.userId(), id / 1_000_000, 0);
+                    case QUOTIENT_AND_ID -> new Entry(order.userId(), id / 1_000_000, id);
+                    case OVERFLOWING -> new Entry(order.userId(), id * 1_000_000_007, 0);
+                    case RANDOM -> new Entry(order.userId(), RANDOM.nextInt(4), 0);
+                    case RANDOM_AND_ID -> new Entry(order.userId(), RANDOM.nextInt(2), id);
+                    case TIME_PARTITION ->
+                        new Entry(Scenario.getNeighborId(order.userId(), context.getTimeMs()), id, 0);
                     case TIME_REMAINDER -> new Entry(order.userId(), context.getTimeMs() % FOREIGN_ROW_COUNT, 0);
                     case PARTITION -> new Entry(Scenario.getNeighborId(order.userId(), id), 0, 0);
                 };
@@ -111,11 +122,12 @@ final class IdDependentKeyTest {
 
     @BeforeEach
     void waitForCluster() {
+        RANDOM.setSeed(1);
         cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ID", "NEGATED", "SCALED", "WITH_SCHEDULED_CALL_ID"})
+    @EnumSource(names = {"ID", "NEGATED", "SCALED", "OVERFLOWING", "WITH_SCHEDULED_CALL_ID"})
     void commitsInIdOrderIfKeyIsLinearInId(KeyFormula formula) {
         assertEquals(0, countInversions(formula));
     }
@@ -151,22 +163,39 @@ final class IdDependentKeyTest {
         assertNotEquals(0, countInversions(KeyFormula.ID));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the call keeps its ID although a new one selects the same row",
-            withExceptions = AssertionFailedError.class)
-    void commitsInIdOrderIfNewIdSelectsSameRow() {
-        assertEquals(0, countInversions(KeyFormula.QUOTIENT));
+    @ParameterizedTest
+    @EnumSource(names = {"QUOTIENT", "QUOTIENT_AND_ID"})
+    void commitsInIdOrderIfNewIdSelectsBorrowedRow(KeyFormula formula) {
+        assertEquals(0, countInversions(formula));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "each execution has a later time, and needs another row",
-            withExceptions = AssertionFailedError.class)
-    void commitsIfTimeSelectsExistingRow() {
-        runSetup(() -> fillRows(0, 0));
+    /** The same function's other calls do keep their IDs. */
+    @ParameterizedTest
+    @EnumSource(names = {"RANDOM", "RANDOM_AND_ID"})
+    void commitsInIdOrderIfKeyIsRandomAmongFewValues(KeyFormula formula) {
+        List<Supplier<CallOutcome<Receipt>>> calls = new ArrayList<>();
+        for (int ms = 0; ms < 3_000; ms++) {
+            if (ms % 20 == 0) {
+                var _ = submitOrder(userId, KeyFormula.HASHED);
+                calls.add(submitOrder(Scenario.getNeighborId(userId, ms + 1), formula));
+            }
+            var _ = submitOrder(shopId, KeyFormula.ID);
+            cluster.runFor(1);
+        }
 
-        assertNull(submitOrder(userId, KeyFormula.TIME_REMAINDER).get().error());
+        for (Supplier<CallOutcome<Receipt>> call : calls) {
+            Receipt receipt = call.get().requireResult().getValue();
+            assertTrue(receipt.transactionId() > receipt.previousTransactionId(), receipt::toString);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TIME_REMAINDER", "TIME_PARTITION"})
+    void commitsIfTimeSelectsExistingRowOrPartition(KeyFormula formula) {
+        fillRows(0, 0);
+
+        assertNull(submitOrder(userId, formula).get().error());
+        assertEquals(0, countInversions(formula));
     }
 
     private void fillRows(long minFirstKey, long secondKey) {

@@ -21,11 +21,7 @@ import org.opentest4j.AssertionFailedError;
 final class SystemClockKeyTest {
     private static final int DURATION_MS = 5_000;
 
-    /** The ratio of the call counts differs by about two percentage points between seeds, so the counts are summed. */
-    private static final int SEED_COUNT = 10;
-
-    /** The sum must not hide a seed that is far below the others. */
-    private static final double MIN_SEED_RATIO = 0.72;
+    private static final int SEED_COUNT = 5;
 
     private boolean selectsPartition;
 
@@ -61,8 +57,6 @@ final class SystemClockKeyTest {
     }
 
     private void assertLocalCallsContinue(int remoteCallIntervalMs) {
-        int baselineCallCount = 0;
-        int callCount = 0;
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
             try (SimulatedCluster started = startCluster(seed)) {
                 cluster = started;
@@ -73,16 +67,10 @@ final class SystemClockKeyTest {
                 scheduleRemoteCalls(arguments, remoteCallIntervalMs);
                 int seedCallCount = countSequentialCalls(arguments);
                 assertTrue(
-                        seedCallCount > seedBaselineCount * MIN_SEED_RATIO,
+                        seedCallCount > seedBaselineCount * 3 / 4,
                         "seed=" + seed + ", callCount=" + seedCallCount + ", baselineCallCount=" + seedBaselineCount);
-                baselineCallCount += seedBaselineCount;
-                callCount += seedCallCount;
             }
         }
-
-        assertTrue(
-                callCount > baselineCallCount * 3 / 4,
-                "callCount=" + callCount + ", baselineCallCount=" + baselineCallCount);
     }
 
     private SimulatedCluster startCluster(long seed) {

@@ -22,8 +22,11 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
     /** 0 until the execution asks for it. */
     public long transactionId;
 
-    /** Whether the parked call's executions share one ID, because no interval has the rows that a new one would select. */
+    /** Whether the parked call falls back to transactionId if a new ID selects a row that is missing. */
     public boolean keepsTransactionId;
+
+    /** How many consecutive pairs of executions have shown that the ID selects a row in a way that is not linear. */
+    public byte idConfirmationCount;
 
     /** With the two keys, names a cold row of the home partition that the next execution will probably read. */
     public int hintedTableId = NO_TABLE;

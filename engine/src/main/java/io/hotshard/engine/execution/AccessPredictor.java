@@ -91,7 +91,7 @@ final class AccessPredictor {
         if (call.hasLoanPredictor && transaction.getLendableAccesses().isEmpty()) {
             getLoanPredictor(call).recordCallWithoutRows(call.partitionHash);
         }
-        if (--callsUntilSample < 0) {
+        if (--callsUntilSample < 0 && call.arguments != null) {
             sampleExecution(call, transaction);
         }
     }

@@ -8,7 +8,6 @@ import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.request.Requests;
-import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
@@ -16,6 +15,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the admitted calls of clients, and stores their results within the shard's {@link WriteLimits}. */
@@ -30,7 +30,8 @@ final class ClientCallRunner {
     private final WriteApplier writeApplier;
     private final ParkedCalls parkedCalls;
     private final ClientCallParker parker;
-    private final FunctionRunner runner;
+    private final IdDependentKeys idDependentKeys;
+    private final Predicate<ClientCall> argumentDecoder;
     private final ByteWriter result = new ByteWriter();
     private AccessPredictor predictor;
 
@@ -40,7 +41,7 @@ final class ClientCallRunner {
     private boolean acceptsDeletions;
 
     ClientCallRunner(
-            FunctionRunner functionRunner,
+            IdDependentKeys idDependentKeys,
             AccessPredictor predictor,
             Requests requests,
             CallDecoder decoder,
@@ -56,7 +57,8 @@ final class ClientCallRunner {
         this.writeApplier = writeApplier;
         this.parkedCalls = parkedCalls;
         this.parker = parker;
-        this.runner = functionRunner;
+        this.idDependentKeys = idDependentKeys;
+        this.argumentDecoder = decoder::tryRestoreArguments;
         this.predictor = predictor;
     }
 
@@ -106,7 +108,7 @@ final class ClientCallRunner {
             return false;
         }
         requests.startResult(result, homes.getResultEpoch(call.partitionHash), call);
-        Status status = runner.runFunction(call, transaction, result);
+        Status status = idDependentKeys.runFunction(call, argumentDecoder, result);
         predictor.recordExecution(call, transaction);
         finishExecution(call, status, refusal);
         return true;

@@ -8,7 +8,6 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
-import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
@@ -24,7 +23,7 @@ final class DueCallExecutor {
     /** Allows for a scan, which waits for one lent row at a time. */
     private static final int MAX_DISCARDED_EXECUTION_COUNT = 1000;
 
-    private final FunctionRunner runner;
+    private final IdDependentKeys idDependentKeys;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
     private final Scheduler scheduler;
@@ -37,7 +36,7 @@ final class DueCallExecutor {
     private @Nullable String diskRefusal;
 
     DueCallExecutor(
-            FunctionRunner runner,
+            IdDependentKeys idDependentKeys,
             Transaction transaction,
             WriteApplier writeApplier,
             Scheduler scheduler,
@@ -46,7 +45,7 @@ final class DueCallExecutor {
             StarvingCalls starvingCalls,
             CallStatistics statistics) {
         this.argumentDecoder = call -> scheduler.tryDecodeCall(call, call.catalog);
-        this.runner = runner;
+        this.idDependentKeys = idDependentKeys;
         this.starvingCalls = starvingCalls;
         this.transaction = transaction;
         this.writeApplier = writeApplier;
@@ -74,7 +73,7 @@ final class DueCallExecutor {
                 && scheduler.tryDecodeCall(call, catalog)
                 && ownership.isServed(call.partitionHash)) {
             Requests.clearResult(result);
-            Status status = runner.runFunction(call, transaction, result);
+            Status status = idDependentKeys.runFunction(call, argumentDecoder, result);
             call.arguments = null;
             if (transaction.getLendableAccesses().hasMissingRows()) {
                 parkCall(call);

@@ -89,20 +89,28 @@ public final class Executor {
         this.parkedCalls = new ParkedCalls(loans, context.heap(), lock);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
-        this.starvingCalls =
-                new StarvingCalls(context.clock(), runner, transaction, metadata, loans, parkedCalls, lock);
+        IdDependentKeys idDependentKeys = new IdDependentKeys(context.clock(), metadata, runner, transaction, loans);
+        this.starvingCalls = new StarvingCalls(
+                context.clock(), runner, transaction, metadata, loans, parkedCalls, lock, idDependentKeys);
         WriteApplier writeApplier = new WriteApplier(
                 transaction.getAccessSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
         ClientCallParker parker =
                 new ClientCallParker(requests, transaction, parkedCalls, starvingCalls, decoder::tryRestoreArguments);
         AccessPredictor predictor = new AccessPredictor(catalog, metadata::getLastId);
         this.clientCalls = new ClientCallRunner(
-                runner, predictor, requests, decoder, homes, transaction, writeApplier, parkedCalls, parker);
+                idDependentKeys, predictor, requests, decoder, homes, transaction, writeApplier, parkedCalls, parker);
         this.admission =
                 new CallAdmission(catalog, directory, ownership, homes, requests, decoder, parkedCalls, clientCalls);
         this.intake = new CallIntake(context, decoder, requests, prefetcher, admission, transaction, statistics);
         this.dueCalls = new DueCallExecutor(
-                runner, transaction, writeApplier, scheduler, ownership, parkedCalls, starvingCalls, statistics);
+                idDependentKeys,
+                transaction,
+                writeApplier,
+                scheduler,
+                ownership,
+                parkedCalls,
+                starvingCalls,
+                statistics);
         this.exports = new ExportExecutor(
                 context, pipeline, rowCache, ownership, loans, parkedCalls, requests, admission::createRedirect);
         this.resumer = new CallResumer(
@@ -121,6 +129,11 @@ public final class Executor {
     /** Returns whether an execution of this slice took far longer than a time slice. */
     public boolean hasOverrun() {
         return runner.hasOverrun();
+    }
+
+    /** Returns the least time at which a parked call has planned to execute, or Long.MAX_VALUE. */
+    public long getPlannedTimeMs() {
+        return starvingCalls.getPlannedTimeMs();
     }
 
     public void beginSlice(boolean canExecute) {

@@ -1,6 +1,7 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.key.KeySpans;
 import io.hotshard.engine.loan.Loans;
@@ -8,15 +9,18 @@ import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
+import io.hotshard.protocol.Clock;
+import java.util.BitSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the keys that a call computes from its transaction ID. Each execution takes a new ID, so that IDs follow the commit
  * order. For a key that is linear in the ID, the call therefore borrows an interval with the keys of the next IDs. If the ID
- * selects a borrowed row in any other way, no interval has the next row, and the call keeps its ID.
+ * selects a borrowed row in any other way, no interval need have the next row. The call then keeps its ID, and uses it
+ * whenever an execution with a new one has missed a row.
  */
 final class IdDependentKeys {
     /** An interval has the keys of at least 2^20 IDs, which a hot shard allocates in several seconds. */
@@ -30,6 +34,17 @@ final class IdDependentKeys {
     /** The keys of the next IDs can all have rows, or lie beyond more rows than an owner scans. */
     private static final int MAX_EXCLUDED_KEY_COUNT = 8;
 
+    /** A random key passes one confirmation with a probability of at most 1/4, and all with at most 2^-40. */
+    private static final int MIN_CONFIRMATION_COUNT = 20;
+
+    /** A slow function continues its confirmations after the next loan, since they could outlast the election timeout. */
+    private static final long MAX_CONFIRMATION_NS = 5_000_000;
+
+    /** After this many confirmed calls and no refuted one, a function's calls need only one repeated execution. */
+    private static final int MIN_CONFIRMED_CALL_COUNT = 256;
+
+    private final Clock clock;
+    private final ShardMetadata metadata;
     private final FunctionRunner runner;
     private final Transaction transaction;
     private final Loans loans;
@@ -38,7 +53,13 @@ final class IdDependentKeys {
     private final IntHashSet probedFunctionIds = new IntHashSet();
     private final IntHashSet computingFunctionIds = new IntHashSet();
 
-    IdDependentKeys(FunctionRunner runner, Transaction transaction, Loans loans) {
+    private final Int2IntCounterMap confirmedCallCountsByFunctionId = new Int2IntCounterMap(0);
+    /** The functions with a key that has changed between executions with one ID. */
+    private final IntHashSet refutedFunctionIds = new IntHashSet();
+
+    IdDependentKeys(Clock clock, ShardMetadata metadata, FunctionRunner runner, Transaction transaction, Loans loans) {
+        this.clock = clock;
+        this.metadata = metadata;
         this.runner = runner;
         this.transaction = transaction;
         this.loans = loans;
@@ -48,6 +69,34 @@ final class IdDependentKeys {
         return KeySpans.packSpans(isFirstKeyId ? DIRECT_SPAN : 0, isSecondKeyId ? DIRECT_SPAN : 0);
     }
 
+    /** Like {@link FunctionRunner#runFunction}, with a new ID if that misses no row. See {@link #selectKeys} for argumentDecoder. */
+    <C extends FunctionCall> Status runFunction(C call, Predicate<C> argumentDecoder, ByteWriter output) {
+        return call.keepsTransactionId
+                ? runWithNewOrKeptId(call, argumentDecoder, output)
+                : runner.runFunction(call, transaction, output);
+    }
+
+    private <C extends FunctionCall> Status runWithNewOrKeptId(
+            C call, Predicate<C> argumentDecoder, ByteWriter output) {
+        long keptId = call.transactionId;
+        int replyOffset = output.getLength();
+        call.transactionId = 0;
+        Status status = runner.runFunction(call, transaction, output);
+        if (!transaction.getLendableAccesses().hasMissingRows()) {
+            return status;
+        }
+        call.arguments = null;
+        if (!argumentDecoder.test(call)) {
+            return status;
+        }
+        if (call.transactionId != 0) {
+            metadata.releaseId(call.transactionId);
+        }
+        call.transactionId = keptId;
+        output.truncate(replyOffset);
+        return runner.runFunction(call, transaction, output);
+    }
+
     /**
      * Returns the keys of call's last execution with their spans. They are valid until the transaction's next use.
      *
@@ -55,7 +104,7 @@ final class IdDependentKeys {
      */
     <C extends FunctionCall> RowKeys selectKeys(C call, Predicate<C> argumentDecoder) {
         RowKeys keys = transaction.getLendableAccesses().getKeys();
-        if (call.transactionId == 0 || call.keepsTransactionId) {
+        if (call.transactionId == 0) {
             return keys;
         }
         int functionId = call.function.getId();
@@ -81,17 +130,19 @@ final class IdDependentKeys {
                 }
             }
         }
-        if (probedKeys != null && hasNonlinearKey(call, argumentDecoder, keys, probedKeys)) {
+        if (hasInterval && call.getExcludedKeyCount() >= MAX_EXCLUDED_KEY_COUNT) {
+            call.keepsTransactionId = true;
+            removeSpans(keys);
+        } else if (!call.keepsTransactionId
+                && probedKeys != null
+                && hasNonlinearKey(call, argumentDecoder, keys, probedKeys)) {
             computingFunctionIds.add(functionId);
-            keepId(call, keys);
-        } else if (hasInterval && call.getExcludedKeyCount() >= MAX_EXCLUDED_KEY_COUNT) {
-            keepId(call, keys);
+            call.keepsTransactionId = true;
         }
         return keys;
     }
 
-    private void keepId(FunctionCall call, RowKeys keys) {
-        call.keepsTransactionId = true;
+    private void removeSpans(RowKeys keys) {
         for (int index = 0; index < keys.getKeyCount(); index++) {
             if (!loans.isOwned(keys.getPartitionHash(index))) {
                 keys.setSpans(index, KeySpans.NONE);
@@ -113,15 +164,57 @@ final class IdDependentKeys {
         return keyOffset % PROBE_ID_OFFSET == 0;
     }
 
-    /** A key that also differs in an execution with the same ID has another cause, such as a new scheduled call. */
+    /**
+     * A key that also differs between executions with one ID has another cause, such as a new scheduled call or a random
+     * value. A confirmation repeats the executions with both IDs, and finds the same two keys again.
+     */
     private <C extends FunctionCall> boolean hasNonlinearKey(
             C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys probedKeys) {
-        int[] changedIndexes = IntStream.range(0, keys.getKeyCount())
-                .filter(index -> !isLinearOrOwned(keys, probedKeys, index))
-                .toArray();
-        RowKeys repeatedKeys = changedIndexes.length == 0 ? null : probeKeys(call, argumentDecoder, 0);
-        return repeatedKeys != null
-                && IntStream.of(changedIndexes).anyMatch(index -> keys.hasSameKeyAt(index, repeatedKeys));
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            indexes.set(index, !isLinearOrOwned(keys, probedKeys, index));
+        }
+        if (indexes.isEmpty() || !retainRepeatedKeys(call, argumentDecoder, 0, keys, indexes)) {
+            return false;
+        }
+        int functionId = call.function.getId();
+        if (confirmedCallCountsByFunctionId.get(functionId) >= MIN_CONFIRMED_CALL_COUNT
+                && !refutedFunctionIds.contains(functionId)) {
+            return true;
+        }
+        long deadlineNs = clock.getMonotonicNs() + MAX_CONFIRMATION_NS;
+        while (retainRepeatedKeys(call, argumentDecoder, PROBE_ID_OFFSET, probedKeys, indexes)) {
+            if (++call.idConfirmationCount >= MIN_CONFIRMATION_COUNT) {
+                confirmedCallCountsByFunctionId.incrementAndGet(functionId);
+                call.idConfirmationCount = 0;
+                return true;
+            }
+            if (clock.getMonotonicNs() >= deadlineNs || !retainRepeatedKeys(call, argumentDecoder, 0, keys, indexes)) {
+                break;
+            }
+        }
+        return false;
+    }
+
+    /** Executes call again, and clears the indexes whose keys differ from expectedKeys. Returns whether any remains. */
+    private <C extends FunctionCall> boolean retainRepeatedKeys(
+            C call, Predicate<C> argumentDecoder, long idOffset, RowKeys expectedKeys, BitSet indexes) {
+        RowKeys keys = probeKeys(call, argumentDecoder, idOffset);
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            indexes.set(index, keys != null && isRepeatedAt(index, expectedKeys, keys));
+        }
+        if (indexes.isEmpty()) {
+            refutedFunctionIds.add(call.function.getId());
+            call.idConfirmationCount = 0;
+        }
+        return !indexes.isEmpty();
+    }
+
+    /** The ID can also decide whether a row is accessed at all. */
+    private static boolean isRepeatedAt(int index, RowKeys expectedKeys, RowKeys keys) {
+        return index < expectedKeys.getKeyCount()
+                ? expectedKeys.hasSameKeyAt(index, keys)
+                : index >= keys.getKeyCount();
     }
 
     private boolean isLinearOrOwned(RowKeys keys, RowKeys probedKeys, int index) {
@@ -136,11 +229,12 @@ final class IdDependentKeys {
         if (!argumentDecoder.test(call)) {
             return null;
         }
+        boolean keptId = call.keepsTransactionId;
         call.keepsTransactionId = true;
         call.transactionId += idOffset;
         Status status = runner.runFunction(call, transaction, new ByteWriter());
         call.transactionId -= idOffset;
-        call.keepsTransactionId = false;
+        call.keepsTransactionId = keptId;
         call.arguments = null;
         return status == Status.INTERRUPTED || status == Status.REFUSED
                 ? null

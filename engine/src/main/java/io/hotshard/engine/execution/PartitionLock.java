@@ -19,6 +19,9 @@ final class PartitionLock {
     /** The first entry holds the lock. */
     private final SequencedMap<FunctionCall, RowKeys> keysByCall = new LinkedHashMap<>();
 
+    /** Each opens when its call gets the lock, or when the queue is emptied. */
+    private final Map<FunctionCall, CallGate> turnGatesByCall = new LinkedHashMap<>();
+
     private CallGate gate = new CallGate();
     /** 0 until the holder's first slice. */
     private long deadlineNs;
@@ -36,12 +39,25 @@ final class PartitionLock {
         return isHeld() && keysByCall.firstEntry().getKey() == call;
     }
 
+    /** Returns the gate at which call can wait for the lock, or null unless it is queued behind the holder. */
+    @Nullable
+    CallGate findTurnGate(FunctionCall call) {
+        return keysByCall.containsKey(call) && !isHolder(call)
+                ? turnGatesByCall.computeIfAbsent(call, _ -> new CallGate())
+                : null;
+    }
+
     void releaseLock(FunctionCall call) {
         boolean isHolder = isHolder(call);
         keysByCall.remove(call);
-
+        turnGatesByCall.remove(call);
         if (isHolder) {
+            CallGate turnGate =
+                    isHeld() ? turnGatesByCall.remove(keysByCall.firstEntry().getKey()) : null;
             openGate();
+            if (turnGate != null) {
+                turnGate.openGate();
+            }
         }
     }
 
@@ -52,6 +68,8 @@ final class PartitionLock {
         } else if (nowNs >= deadlineNs) {
             keysByCall.clear();
             openGate();
+            turnGatesByCall.values().forEach(CallGate::openGate);
+            turnGatesByCall.clear();
         }
     }
 

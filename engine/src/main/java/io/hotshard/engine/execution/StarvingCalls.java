@@ -5,20 +5,26 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.call.Starvation;
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.KeySpans;
+import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.LendableAccesses;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.Clock;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parks the calls that have missed rows, and lets those finish that need other rows in each execution. For a new key that
- * changes, a call borrows an interval. If other calls' commits change which partition or existing row it needs, it takes the
- * {@link PartitionLock}. Both only choose when calls execute.
+ * changes, a call borrows an interval. If the time selects a partition or an existing row, the call borrows the rows for one
+ * of the {@link PlannedTimes}, and executes when the shard's time reaches that. If other calls' commits select it, the call
+ * takes the {@link PartitionLock}. All three only choose when calls execute.
  */
 final class StarvingCalls {
     /** A wrong prediction of the rows causes one change. */
@@ -32,11 +38,15 @@ final class StarvingCalls {
 
     private static final int MAX_LOCK_BACKOFF_EXPONENT = 4;
 
-    /** About the duration of a loan, and prime, so that it changes most remainders of the time. */
-    private static final long PROBE_DELAY_MS = 11;
-
     /** Calls that may never commit execute together at this interval, so that their loans share few batches. */
     private static final long RETRY_INTERVAL_NS = 16_000_000;
+
+    /**
+     * What a call would access at a later time.
+     *
+     * @param isRepeatable false for a random key, which the lock cannot keep constant
+     */
+    private record Prediction(RowKeys keys, boolean dependsOnTime, boolean isRepeatable) {}
 
     private final Clock clock;
     private final FunctionRunner runner;
@@ -46,6 +56,7 @@ final class StarvingCalls {
     private final PartitionLock lock;
     private final Loans loans;
     private final IdDependentKeys idDependentKeys;
+    private final PlannedTimes plannedTimes = new PlannedTimes();
     private @Nullable CallGate retryGate;
     private long retryNs;
 
@@ -56,7 +67,8 @@ final class StarvingCalls {
             ShardMetadata metadata,
             Loans loans,
             ParkedCalls parkedCalls,
-            PartitionLock lock) {
+            PartitionLock lock,
+            IdDependentKeys idDependentKeys) {
         this.clock = clock;
         this.runner = runner;
         this.transaction = transaction;
@@ -64,11 +76,17 @@ final class StarvingCalls {
         this.parkedCalls = parkedCalls;
         this.lock = lock;
         this.loans = loans;
-        this.idDependentKeys = new IdDependentKeys(runner, transaction, loans);
+        this.idDependentKeys = idDependentKeys;
     }
 
-    /** Wakes the calls that have waited too long for the lock, and those whose retry is due. */
+    /** Returns the least time at which a call has planned to execute, or Long.MAX_VALUE. */
+    long getPlannedTimeMs() {
+        return plannedTimes.getFirstTimeMs();
+    }
+
+    /** Wakes the calls whose planned time or retry is due, and those that have waited too long for the lock. */
     void runTimers() {
+        plannedTimes.openDueGates(metadata.getTimeMs());
         if (retryGate != null && clock.getMonotonicNs() >= retryNs) {
             retryGate.openGate();
             retryGate = null;
@@ -84,21 +102,75 @@ final class StarvingCalls {
         if (call.transactionId != 0 && !call.keepsTransactionId && !call.isParked()) {
             metadata.releaseId(call.transactionId);
         }
-        CallGate gate = null;
         if (call.getKeyChangeCount() > 0) {
-            RowKeys accessedKeys = keys.copyKeys();
             keys = keys.copyKeys();
             boolean hasChangedTable = loans.widenChangedKeys(call, keys);
-            if (call.getKeyChangeCount() >= MIN_KEY_CHANGE_COUNT && recordStarvation(call)) {
-                if (isLockUseful(call, argumentDecoder, accessedKeys, hasChangedTable ? widenToTables(keys) : keys)) {
-                    lock.requestLock(call, keys);
-                } else {
-                    lock.releaseLock(call);
-                    gate = obtainRetryGate();
-                }
+            if (call.getKeyChangeCount() >= MIN_KEY_CHANGE_COUNT) {
+                parkStarvingCall(call, argumentDecoder, keys, hasChangedTable ? widenToTables(keys) : keys);
+                return;
             }
         }
-        parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, gate);
+        parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, null);
+    }
+
+    /** The call plans a time only if it would then need a row beyond coveredKeys. */
+    private <C extends FunctionCall> void parkStarvingCall(
+            C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys coveredKeys) {
+        boolean mayLock = recordStarvation(call, keys);
+        Starvation starvation = Objects.requireNonNull(call.starvation);
+        long timeMs = PlannedTimes.computeTimeMs(metadata.getTimeMs(), starvation.leadMs);
+        Prediction prediction =
+                transaction.runAtPredictedTime(timeMs, () -> predictKeys(call, argumentDecoder, coveredKeys));
+        if (!prediction.isRepeatable()) {
+            lock.releaseLock(call);
+        } else if (mayLock && (!prediction.dependsOnTime() || starvation.dependsOnRows)) {
+            lock.requestLock(call, keys);
+        }
+        CallGate turnGate = prediction.dependsOnTime() ? lock.findTurnGate(call) : null;
+        starvation.plannedTimeMs = 0;
+        if (turnGate != null) {
+            // The holder's commit changes this call's keys, so an earlier plan would only prolong the lock.
+            parkedCalls.parkCall(call, CallState.AWAITING_LOCK, keys, turnGate);
+        } else if (prediction.dependsOnTime()) {
+            starvation.plannedTimeMs = timeMs;
+            starvation.plannedKeys = prediction.keys();
+            loans.widenChangedKeys(call, prediction.keys());
+            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, prediction.keys(), plannedTimes.obtainGate(timeMs));
+        } else {
+            boolean hasBackoff = starvation.parkedNs < starvation.lockBackoffEndNs;
+            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, hasBackoff ? obtainRetryGate() : null);
+        }
+    }
+
+    /** Executes call twice on the same rows, and discards both executions. */
+    private <C extends FunctionCall> Prediction predictKeys(C call, Predicate<C> argumentDecoder, RowKeys coveredKeys) {
+        if (!tryRunProbe(call, argumentDecoder)) {
+            return new Prediction(coveredKeys, false, true);
+        }
+        LendableAccesses accesses = transaction.getLendableAccesses();
+        boolean dependsOnTime = accesses.hasMissingRowOutside(coveredKeys)
+                || accesses.getKeys().listKeys().stream().anyMatch(key -> !isCovered(key, coveredKeys));
+        RowKeys keys = idDependentKeys.selectKeys(call, argumentDecoder).copyKeys();
+        boolean isRepeatable = !tryRunProbe(call, argumentDecoder) || !accesses.hasMissingRowOutside(keys);
+        return new Prediction(keys, dependsOnTime, isRepeatable);
+    }
+
+    /** An interval that is here counts only if the call uses it already. A row of another call's plan can leave at any time. */
+    private boolean isCovered(KeyInterval key, RowKeys coveredKeys) {
+        if (loans.isOwned(key.partitionHash) || coveredKeys.containsKey(key)) {
+            return true;
+        }
+        BorrowedValue row = loans.findBorrowedRow(key);
+        return row != null && coveredKeys.listKeys().stream().anyMatch(other -> loans.findBorrowedRow(other) == row);
+    }
+
+    private <C extends FunctionCall> boolean tryRunProbe(C call, Predicate<C> argumentDecoder) {
+        if (!argumentDecoder.test(call)) {
+            return false;
+        }
+        runner.runFunction(call, transaction, new ByteWriter());
+        call.arguments = null;
+        return true;
     }
 
     private CallGate obtainRetryGate() {
@@ -110,10 +182,20 @@ final class StarvingCalls {
     }
 
     /** Records another wait of a starving call, and returns whether its last loan was fast and it has no backoff. */
-    private boolean recordStarvation(FunctionCall call) {
+    private boolean recordStarvation(FunctionCall call, RowKeys keys) {
         long nowNs = clock.getMonotonicNs();
         Starvation starvation = call.starvation != null ? call.starvation : new Starvation();
         boolean wasLoanFast = call.starvation != null && nowNs - starvation.parkedNs <= MAX_LOCKING_WAIT_NS;
+        boolean wasOnTime = starvation.plannedTimeMs == metadata.getTimeMs();
+        boolean hasWaitedForLock = call.getState() == CallState.RESUMED_AFTER_LOCK;
+        starvation.dependsOnRows |=
+                wasOnTime && !keys.listKeys().stream().allMatch(starvation.plannedKeys::containsKey);
+        if (starvation.dependsOnRows && lock.isHolder(call)) {
+            long waitMs = TimeUnit.NANOSECONDS.toMillis(nowNs - starvation.parkedNs);
+            plannedTimes.adjustHolderLead(starvation, !wasOnTime && !hasWaitedForLock, waitMs);
+        } else {
+            PlannedTimes.adjustLead(starvation, wasOnTime, hasWaitedForLock);
+        }
         call.starvation = starvation;
         starvation.parkedNs = nowNs;
         releaseUselessLock(call, starvation, nowNs);
@@ -139,6 +221,7 @@ final class StarvingCalls {
         boolean isExempt = !lock.isHeld()
                 || call.getState() == CallState.RESUMED_AFTER_LOCK
                 || call.function.isReadOnly()
+                || isPlanExempt(call.starvation)
                 || !parkedCalls.hasCapacityForLockWait(
                         call, transaction.getLendableAccesses().getKeys());
         return isExempt
@@ -146,30 +229,23 @@ final class StarvingCalls {
                 : lock.findGate(call, transaction.getLendableAccesses().getKeys());
     }
 
-    void parkForLock(FunctionCall call, CallGate gate) {
+    /**
+     * A call whose keys depend only on the time misses its planned time if it waits for the lock, so it waits only once.
+     * Without that wait, a stream of new calls with fast loans could change the rows of a slower holder in each of its plans.
+     */
+    private static boolean isPlanExempt(@Nullable Starvation starvation) {
+        return starvation != null
+                && starvation.plannedTimeMs != 0
+                && !starvation.dependsOnRows
+                && starvation.wasDelayedByLock;
+    }
 
+    void parkForLock(FunctionCall call, CallGate gate) {
+        if (call.starvation != null) {
+            call.starvation.wasDelayedByLock = true;
+        }
         parkedCalls.parkCall(
                 call, CallState.AWAITING_LOCK, transaction.getLendableAccesses().getKeys(), gate);
-    }
-
-    /**
-     * The lock keeps only the rows constant. So on the same rows, the call must need no row beyond accessedKeys now, and none
-     * beyond laterKeys at a later time. The result is not stored, since a key that is random among few values can also depend on a row.
-     */
-    private <C extends FunctionCall> boolean isLockUseful(
-            C call, Predicate<C> argumentDecoder, RowKeys accessedKeys, RowKeys laterKeys) {
-        return !missesOtherRow(call, argumentDecoder, metadata.getTimeMs(), accessedKeys)
-                && !missesOtherRow(call, argumentDecoder, metadata.getTimeMs() + PROBE_DELAY_MS, laterKeys);
-    }
-
-    private <C extends FunctionCall> boolean missesOtherRow(
-            C call, Predicate<C> argumentDecoder, long timeMs, RowKeys expectedKeys) {
-        if (!argumentDecoder.test(call)) {
-            return false;
-        }
-        transaction.runAtPredictedTime(timeMs, () -> runner.runFunction(call, transaction, new ByteWriter()));
-        call.arguments = null;
-        return transaction.getLendableAccesses().hasMissingRowOutside(expectedKeys);
     }
 
     /** While a call's partitions change, it cannot learn which intervals it needs within them. */

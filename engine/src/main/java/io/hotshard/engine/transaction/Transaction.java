@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The context of the running function: the shard's rows under a private write set. Reused for every call. */
@@ -86,10 +87,10 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     /** Shows a future time to the functions that execution runs. The caller must discard their writes and results. */
-    public void runAtPredictedTime(long timeMs, Runnable execution) {
+    public <T> T runAtPredictedTime(long timeMs, Supplier<T> execution) {
         predictedTimeMs = timeMs;
         try {
-            execution.run();
+            return execution.get();
         } finally {
             predictedTimeMs = Long.MIN_VALUE;
         }
