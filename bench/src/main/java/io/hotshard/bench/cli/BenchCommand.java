@@ -2,6 +2,7 @@ package io.hotshard.bench.cli;
 
 import io.hotshard.bench.generator.RunResult;
 import io.hotshard.bench.measurement.Report;
+import io.hotshard.bench.order.FullOrderBenchmark;
 import io.hotshard.bench.run.Benchmark;
 import io.hotshard.bench.run.Coordinator;
 import io.hotshard.bench.run.RateSearch;
@@ -17,12 +18,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Loads, runs and audits a workload. */
 @Command(
@@ -34,16 +39,22 @@ import picocli.CommandLine.Parameters;
 public final class BenchCommand implements Subcommand {
     static final int INVALID_RUN_EXIT_CODE = 3;
 
+    private static final List<String> FULL_ORDER_OPTIONS = List.of("--cluster", "--fans", "--threads", "--output");
+    private static final int FULL_ORDER_THREAD_COUNT = 2;
+
     enum Step {
         LOAD,
         RUN,
         AUDIT
     }
 
+    @Spec
+    private CommandSpec spec;
+
     @Parameters(
             paramLabel = "WORKLOAD",
             description = "onsale, churn, double-churn, sellout, sales, overload, long-overload, background, transfers,"
-                    + " or a workload file.")
+                    + " full-order, or a workload file.")
     private String workloadName;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Writes the JSON report.")
@@ -87,6 +98,9 @@ public final class BenchCommand implements Subcommand {
         if (outputFile != null && !Files.isDirectory(outputFile.resolveSibling("."))) {
             throw new IllegalArgumentException("the directory of --output=" + outputFile + " does not exist");
         }
+        if (workloadName.equals(FullOrderBenchmark.WORKLOAD_NAME)) {
+            return measureFullOrder();
+        }
         Report report = step == null || stateDirectory == null
                 ? executeAllSteps()
                 : executeStep(step, new StateDirectory(stateDirectory));
@@ -94,13 +108,35 @@ public final class BenchCommand implements Subcommand {
             return ExitCode.OK;
         }
         System.out.print(Summary.formatReport(report));
-        if (outputFile != null) {
-            Files.writeString(outputFile, Json.MAPPER.writeValueAsString(report) + "\n");
-        }
+        writeOutput(report);
         if (!report.violations().isEmpty()) {
             return ExitCode.SOFTWARE;
         }
         return report.valid() ? ExitCode.OK : INVALID_RUN_EXIT_CODE;
+    }
+
+    private void writeOutput(Object report) throws IOException {
+        if (outputFile != null) {
+            Files.writeString(outputFile, Json.MAPPER.writeValueAsString(report) + "\n");
+        }
+    }
+
+    private int measureFullOrder() throws IOException, InterruptedException {
+        for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+            if (!FULL_ORDER_OPTIONS.contains(option.longestName())) {
+                throw new IllegalArgumentException(
+                        workloadName + " takes only " + FULL_ORDER_OPTIONS + ", and not " + option.longestName());
+            }
+        }
+        int threadCount = generatorOptions.getThreadCount();
+        FullOrderBenchmark.Rates rates = FullOrderBenchmark.measureRates(
+                generatorOptions.readClusterFile(),
+                workloadOptions.createWorkload("sales").fans().count(),
+                threadCount == 0 ? FULL_ORDER_THREAD_COUNT : threadCount,
+                System.err);
+        System.out.println("Audit passed. " + rates);
+        writeOutput(rates);
+        return ExitCode.OK;
     }
 
     private Report executeAllSteps() throws IOException, InterruptedException {

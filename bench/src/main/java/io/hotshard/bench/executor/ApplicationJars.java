@@ -31,6 +31,10 @@ public final class ApplicationJars {
         return output.toByteArray();
     }
 
+    public static byte[] createOrderJar() throws IOException {
+        return createJar(OrderApplication.class, OrderApplication.class.getNestMembers());
+    }
+
     public static byte[] createShopJar() throws IOException {
         return createJar(ShopApplication.class, ShopApplication.class.getNestMembers());
     }

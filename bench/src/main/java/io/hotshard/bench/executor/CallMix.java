@@ -11,7 +11,9 @@ interface CallMix {
         REMOTE(8, 400),
         CHURN(8, 80),
         /** CHURN with the wallets on the shards of a full cluster, so that few calls share a loan. */
-        FANOUT(300, 80);
+        FANOUT(300, 80),
+        /** FANOUT in the largest cluster. */
+        FANOUT_1000(1_000, 80);
 
         final int shardCount;
         final int attemptsPerMs;
@@ -22,7 +24,7 @@ interface CallMix {
         }
 
         boolean hasRefunds() {
-            return this == CHURN || this == FANOUT;
+            return this == CHURN || this == FANOUT || this == FANOUT_1000;
         }
 
         boolean isEveryAttemptPaid() {

@@ -94,7 +94,11 @@ public final class ExecutorBenchmark {
     }
 
     private static CallMix createMix(String name) throws IOException {
-        CallMix.Kind kind = CallMix.Kind.valueOf(name.replace(SHOP_PREFIX, "").toUpperCase(Locale.ROOT));
+        if (name.equals("full-order") || name.equals("wallet-order")) {
+            return new OrderMix(name.equals("full-order"), FAN_COUNT);
+        }
+        CallMix.Kind kind = CallMix.Kind.valueOf(
+                name.replace(SHOP_PREFIX, "").replace('-', '_').toUpperCase(Locale.ROOT));
         return name.startsWith(SHOP_PREFIX) ? new ShopMix(kind, FAN_COUNT) : new TicketingMix(kind, FAN_COUNT);
     }
 

@@ -18,8 +18,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The production clients of an {@link InProcessCluster}. A call that ends with an error fails the benchmark. */
-final class InProcessClients {
+/** The production clients of an {@link InProcessCluster}.  */
+final class InProcessClients implements BulkCaller {
     private static final int CLIENT_COUNT = 64;
     private static final int BULK_CALLS_PER_STEP = 1_000;
     private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -50,7 +50,8 @@ final class InProcessClients {
                 .orElseThrow();
     }
 
-    <A extends Record, V extends Record> void sendCall(
+    @Override
+    public <A extends Record, V extends Record> void sendCall(
             TransactionFunction<A, V> function, A arguments, Consumer<Result<V>> onResult) {
         ClientCore core = cores.get((int) (sentCallCount++ % CLIENT_COUNT));
         core.submitCall(function, arguments, null, TIMEOUT_NS, new CallCallback<>() {
@@ -67,8 +68,8 @@ final class InProcessClients {
         });
     }
 
-    /** Passes each index below callCount to sender at a moderate rate, and waits for the results. */
-    void runCalls(int callCount, IntConsumer sender) {
+    @Override
+    public void runCalls(int callCount, IntConsumer sender) {
         for (int index = 0; index < callCount; index++) {
             sender.accept(index);
             if (index % BULK_CALLS_PER_STEP == 0) {

@@ -18,6 +18,11 @@ final class ExecutorBenchmarkTest {
         assertEveryRoleCharged(new ShopMix(CallMix.Kind.CHURN, 5_000), dataDirectory);
     }
 
+    @Test
+    void passesAuditOfFullOrdersAndChargesEveryRole(@TempDir Path dataDirectory) throws IOException {
+        assertEveryRoleCharged(new OrderMix(true, 5_000), dataDirectory);
+    }
+
     private static void assertEveryRoleCharged(CallMix mix, Path dataDirectory) throws IOException {
         ExecutorBenchmark.Costs costs =
                 ExecutorBenchmark.measureCosts(mix, 4_000, dataDirectory, Runnable::run, Runnable::run);
