@@ -58,12 +58,26 @@ final class InjectedFaultTest {
     }
 
     @Test
+    void delaysTheFramesOfPeersAndClients() throws IOException {
+        Duration delay = Duration.ofMillis(20);
+        cluster.fundWallets();
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.admin.delayNetwork(nodeId, List.of(0, 1, 2), delay, delay, LONGEST_FAULT);
+        }
+        long startNs = System.nanoTime();
+        assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        // A read crosses the client's connection, and its confirmation a follower's in both directions.
+        assertTrue(System.nanoTime() - startNs >= 3 * delay.toNanos());
+    }
+
+    @Test
     void refusesEveryFaultByDefault(@TempDir Path directory) throws IOException {
         Map<String, Long> settings = Map.of("faultInjection", Setting.FAULT_INJECTION.getDefaultValue());
         try (TestCluster production = new TestCluster(directory, 1, Transport.LOOPBACK, settings).startAllNodes()) {
             for (Executable injection : List.<Executable>of(
                     () -> production.admin.stallExecutor(0, 0, LONGEST_FAULT),
                     () -> production.admin.partitionNode(0, LONGEST_FAULT),
+                    () -> production.admin.delayNetwork(0, List.of(1), Duration.ZERO, Duration.ZERO, LONGEST_FAULT),
                     () -> production.admin.slowDisk(0, LONGEST_FAULT, LONGEST_FAULT))) {
                 String message = assertThrows(Exception.class, injection).getMessage();
                 assertTrue(message.contains("faultInjection=1"), message);

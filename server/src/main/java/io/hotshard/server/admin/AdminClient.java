@@ -156,6 +156,18 @@ public final class AdminClient {
                 nodeId, AdminPaths.SLOW_DISK + "?delayMs=" + delay.toMillis() + "&durationMs=" + duration.toMillis());
     }
 
+    /** Delays the frames that nodeId receives from senderNodeIds by delay, and those of its clients by clientDelay. */
+    public void delayNetwork(
+            int nodeId, List<Integer> senderNodeIds, Duration delay, Duration clientDelay, Duration duration)
+            throws IOException {
+        postCommand(
+                nodeId,
+                AdminPaths.DELAY_NETWORK + "?nodeIds="
+                        + senderNodeIds.stream().map(String::valueOf).collect(Collectors.joining(",")) + "&delayUs="
+                        + delay.toNanos() / 1_000 + "&clientDelayUs=" + clientDelay.toNanos() / 1_000 + "&durationMs="
+                        + duration.toMillis());
+    }
+
     /** Returns the number of calls that wait for the executor of shardId on nodeId. */
     public int getQueuedCallCount(int nodeId, int shardId) throws IOException {
         return getNodeStatus(nodeId)

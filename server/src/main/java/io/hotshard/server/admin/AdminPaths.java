@@ -11,6 +11,7 @@ public final class AdminPaths {
     public static final String STALL_EXECUTOR = "/v1/admin/stall-executor";
     public static final String PARTITION_NODE = "/v1/admin/partition-node";
     public static final String SLOW_DISK = "/v1/admin/slow-disk";
+    public static final String DELAY_NETWORK = "/v1/admin/delay-network";
     public static final String FORCE_VERIFICATION = "/v1/admin/force-verification";
     public static final String ADOPT_VOTERS = "/v1/admin/adopt-voters";
     public static final String CANCEL_FORCED_VERIFICATION = "/v1/admin/cancel-forced-verification";

@@ -34,6 +34,7 @@ final class Authenticator {
     private final FrameDispatcher dispatcher;
     private final DirectoryPublisher directoryPublisher;
     private final PeerLinks peers;
+    private final InjectedFaults faults;
     private final ConnectionLimit clientLimit;
     private final UnsentByteLimit unsentByteLimit;
 
@@ -46,6 +47,7 @@ final class Authenticator {
         this.dispatcher = platform.getRuntime().getDispatcher();
         this.directoryPublisher = platform.getDirectoryPublisher();
         this.peers = platform.getPeers();
+        this.faults = platform.getFaults();
         MemoryBudget budget = platform.getRuntime().getMemoryBudget();
         this.partialFrameLimit = new PartialFrameLimit(() -> budget.getLimitBytes(SocketPool.PARTIAL_FRAMES));
         // An unsent frame is on the heap until its socket's loop copies it to direct memory.
@@ -112,7 +114,7 @@ final class Authenticator {
                 connection.joinLimit(unsentByteLimit);
                 connection.setAdministrator(administrator);
                 directoryPublisher.addSubscriber(connection);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, dispatcher));
+                channel.pipeline().replace(this, null, new ClientHandler(connection, dispatcher, faults));
                 FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
                 channel.pipeline().addLast(partialFrameLimit.createHandler(decoder::getBufferedBytes));
             }

@@ -7,10 +7,17 @@ import io.netty.channel.ChannelHandlerContext;
 /** Serves an authenticated client. */
 final class ClientHandler extends FrameHandler {
     private final FrameDispatcher dispatcher;
+    private final InjectedFaults faults;
 
-    ClientHandler(Connection connection, FrameDispatcher dispatcher) {
+    ClientHandler(Connection connection, FrameDispatcher dispatcher, InjectedFaults faults) {
         super(connection);
         this.dispatcher = dispatcher;
+        this.faults = faults;
+    }
+
+    @Override
+    long getInjectedDelayNs() {
+        return faults.getClientDelayNs();
     }
 
     @Override

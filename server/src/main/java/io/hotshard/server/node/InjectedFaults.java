@@ -6,11 +6,15 @@ import io.hotshard.storage.disk.FileSystem;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** The faults that an administrator has injected into this node to rehearse them. Each ends by itself. Thread-safe. */
 public final class InjectedFaults {
     private static final long NEVER_INJECTED = Long.MIN_VALUE;
 
+    private record NetworkDelay(long peerDelayNs, IntPredicate isDelayedNodeId, long clientDelayNs, long endNs) {}
+
+    private volatile NetworkDelay networkDelay = new NetworkDelay(0, _ -> false, 0, NEVER_INJECTED);
     private volatile long partitionEndNs = NEVER_INJECTED;
     private volatile long slowDiskEndNs = NEVER_INJECTED;
     private volatile long diskDelayNs;
@@ -24,6 +28,25 @@ public final class InjectedFaults {
     public void startSlowDisk(long delayMs, long durationMs) {
         diskDelayNs = TimeUnit.MILLISECONDS.toNanos(delayMs);
         slowDiskEndNs = computeEndNs(durationMs);
+    }
+
+    /** Delays the frames that arrive from the nodes that pass isDelayedNodeId by peerDelayUs, and those of clients by clientDelayUs. */
+    public void startNetworkDelay(long peerDelayUs, IntPredicate isDelayedNodeId, long clientDelayUs, long durationMs) {
+        networkDelay = new NetworkDelay(
+                TimeUnit.MICROSECONDS.toNanos(peerDelayUs),
+                isDelayedNodeId,
+                TimeUnit.MICROSECONDS.toNanos(clientDelayUs),
+                computeEndNs(durationMs));
+    }
+
+    long getPeerDelayNs(int senderNodeId) {
+        NetworkDelay delay = networkDelay;
+        return isActive(delay.endNs) && delay.isDelayedNodeId.test(senderNodeId) ? delay.peerDelayNs : 0;
+    }
+
+    long getClientDelayNs() {
+        NetworkDelay delay = networkDelay;
+        return isActive(delay.endNs) ? delay.clientDelayNs : 0;
     }
 
     boolean isPartitioned() {

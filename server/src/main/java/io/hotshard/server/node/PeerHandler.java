@@ -20,6 +20,11 @@ final class PeerHandler extends FrameHandler {
     }
 
     @Override
+    long getInjectedDelayNs() {
+        return link.getInjectedDelayNs();
+    }
+
+    @Override
     void handleFrame(FrameType type, byte[] frame) {
         link.countFrame();
         if (link.isPartitioned()) {

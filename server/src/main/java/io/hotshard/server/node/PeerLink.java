@@ -104,6 +104,10 @@ final class PeerLink {
         return NodeAddress.parseAddress(peer.address());
     }
 
+    long getInjectedDelayNs() {
+        return faults.getPeerDelayNs(peerNodeId);
+    }
+
     boolean isPartitioned() {
         return faults.isPartitioned();
     }
