@@ -53,7 +53,7 @@ final class IsolateCommand extends ClusterCommand {
         getOutput()
                 .printf(
                         "%s is %s shard %d, with replicas on nodes %s.%n",
-                        partition, undo ? "on" : "isolated on", shard.shardId(), shard.getVoterNodeIds());
+                        partition, undo ? "on" : "isolated on", shard.shardId(), shard.getDataNodeIds());
         return SUCCESS;
     }
 

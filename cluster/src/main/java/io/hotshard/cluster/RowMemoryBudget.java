@@ -18,7 +18,7 @@ public final class RowMemoryBudget {
         long replicaCount = state.getShardsOnNode(nodeId).stream()
                 .filter(shard -> shard.isGeneral() || shard.isolation() != null)
                 .count();
-        int replicationFactor = state.getShard(0).getVoterNodeIds().size();
+        int replicationFactor = state.getShard(0).getDataNodeIds().size();
         replicaShareBytes = limitBytes / Math.max(replicaCount, replicationFactor);
     }
 

@@ -112,7 +112,7 @@ final class HealthRoutes {
     /** All nodes ask the same one, so that probing each of N nodes does not cause N surveys of N nodes. */
     private Verdict fetchVerdict() {
         List<Integer> nodeIds =
-                node.getClusterState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds();
+                node.getClusterState().getShard(DirectoryShard.SHARD_ID).getDataNodeIds();
         for (int attempt = 0; attempt < nodeIds.size(); attempt++) {
             int index = surveyorIndex % nodeIds.size();
             int nodeId = nodeIds.get(index);

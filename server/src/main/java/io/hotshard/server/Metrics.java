@@ -64,7 +64,7 @@ final class Metrics {
         // The creation of a shard can be abandoned, after which its missing leader would look like an outage.
         Set<Integer> newShardIds = state.getShards().stream()
                 .filter(shard -> shard.replicas().phase() == ReplicaSet.Phase.INITIAL
-                        || shard.getVoterNodeIds().isEmpty())
+                        || shard.getDataNodeIds().isEmpty())
                 .map(ShardRecord::shardId)
                 .collect(Collectors.toSet());
         shards = status.shards().stream()

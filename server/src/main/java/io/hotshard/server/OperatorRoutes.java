@@ -108,7 +108,7 @@ public final class OperatorRoutes {
         if (shard == null) {
             throw new InvalidArgumentException("shardId=" + shardId + " is not in the directory");
         }
-        return runCommand(request, "adopt voters", replica -> replica.adoptInitialVoters(shard.getVoterNodeIds()));
+        return runCommand(request, "adopt voters", replica -> replica.adoptInitialVoters(shard.getDataNodeIds()));
     }
 
     private CompletionStage<ApiResponse> waiveVoters(ApiRequest request) {

@@ -43,7 +43,7 @@ final class ReplicaHost {
     void formatAsInitialVoter() {
         try {
             ShardReplica.format(
-                    files, cluster.getInitialState().getShard(shardId).getVoterNodeIds());
+                    files, cluster.getInitialState().getShard(shardId).getDataNodeIds());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

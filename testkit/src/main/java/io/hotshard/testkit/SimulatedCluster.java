@@ -254,7 +254,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private void updateShards() {
         shards = (options.controlPlane() == null ? latestState.getDataShards() : latestState.getShards())
                 .stream()
-                        .filter(record -> !record.getVoterNodeIds().isEmpty())
+                        .filter(record -> !record.getDataNodeIds().isEmpty())
                         .map(this::updateShard)
                         .toList();
     }
@@ -263,7 +263,7 @@ public final class SimulatedCluster implements AutoCloseable {
     List<Integer> getInitializedShardIds() {
         return latestState.getDataShards().stream()
                 .filter(shard -> shard.replicas().phase() != ReplicaSet.Phase.INITIAL
-                        && !shard.getVoterNodeIds().isEmpty())
+                        && !shard.getDataNodeIds().isEmpty())
                 .map(ShardRecord::shardId)
                 .toList();
     }

@@ -139,7 +139,7 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     public boolean isDirectoryVoter() {
         return node.getState()
                 .getShard(DirectoryShard.SHARD_ID)
-                .getVoterNodeIds()
+                .getDataNodeIds()
                 .contains(node.getNodeId());
     }
 

@@ -140,12 +140,12 @@ final class SimulatedOperator {
 
     private static void checkReplica(ClusterState state, ReplicaHost host) {
         ShardRecord shard = state.getShard(host.getShardId());
-        if (!shard.getVoterNodeIds().contains(host.getNode().getNodeId())) {
+        if (!shard.getDataNodeIds().contains(host.getNode().getNodeId())) {
             requireEqual(null, host.findStatus(), host);
             return;
         }
         ShardStatus status = Objects.requireNonNull(host.findStatus());
-        requireEqual(shard.getVoterNodeIds(), status.replica().membership().voterNodeIds(), host);
+        requireEqual(shard.getDataNodeIds(), status.replica().membership().voterNodeIds(), host);
         if (status.ranges() != null && !shard.isDirectory()) {
             requireEqual(shard.ranges(), status.ranges().owned(), host);
         }

@@ -234,7 +234,7 @@ final class SimulatedShard {
             case ABANDON_REPLICA -> host.abandonReplica();
             case CANCEL_FORCED_VERIFICATION -> host.deliverInput(ShardReplica::cancelForcedVerification);
             case FORCE_VERIFICATION -> host.deliverInput(ShardReplica::forceVerification);
-            case ADOPT_VOTERS -> host.deliverInput(replica -> replica.adoptInitialVoters(record.getVoterNodeIds()));
+            case ADOPT_VOTERS -> host.deliverInput(replica -> replica.adoptInitialVoters(record.getDataNodeIds()));
             case WAIVE_VOTERS -> host.deliverInput(replica -> replica.waiveVoters(step.waivedNodeIds()));
             case WAIVE_WITNESSES -> host.deliverInput(replica -> replica.waiveWitnesses(step.waivedNodeIds()));
         }

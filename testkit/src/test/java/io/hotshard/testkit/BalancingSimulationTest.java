@@ -81,7 +81,7 @@ class BalancingSimulationTest {
 
             ClusterState state = test.getState();
             for (ShardRecord shard : findGeneralShards(state)) {
-                List<String> zones = shard.getVoterNodeIds().stream()
+                List<String> zones = shard.getDataNodeIds().stream()
                         .map(nodeId -> state.getNode(nodeId).zone())
                         .sorted()
                         .toList();

@@ -77,7 +77,7 @@ class ControlPlaneTest {
                     5,
                     test.getState()
                             .getShard(DirectoryShard.SHARD_ID)
-                            .getVoterNodeIds()
+                            .getDataNodeIds()
                             .size());
 
             assertNull(test.runCommand(0, new Command.RemoveNode(1)));
@@ -107,7 +107,7 @@ class ControlPlaneTest {
                 test.waitForState(state -> state.isPartitionPlaced(HASH), 10_000);
                 ShardRecord owner = test.getState().getOwner(HASH);
                 assertEquals(List.of(new ShardRange(HASH, HASH, 3)), owner.ranges());
-                assertEquals(Set.of(3, 4, 5), Set.copyOf(owner.getVoterNodeIds()));
+                assertEquals(Set.of(3, 4, 5), Set.copyOf(owner.getDataNodeIds()));
 
                 assertNull(test.runCommand(1, new Command.EndIsolation(PARTITION)));
                 test.waitForState(state -> state.isPartitionPlaced(HASH), 10_000);
@@ -124,12 +124,12 @@ class ControlPlaneTest {
             assertNull(test.runCommand(0, new Command.Isolate(PARTITION)));
             test.waitUntilSettled();
             ClusterState state = test.getState();
-            for (int nodeId : state.getShard(DirectoryShard.SHARD_ID).getVoterNodeIds()) {
+            for (int nodeId : state.getShard(DirectoryShard.SHARD_ID).getDataNodeIds()) {
                 test.getNode(nodeId).getHost(DirectoryShard.SHARD_ID).closeReplica();
             }
             assertNotNull(test.runCommand(0, new Command.EndIsolation(PARTITION)));
 
-            List<Integer> voterNodeIds = state.getOwner(HASH).getVoterNodeIds();
+            List<Integer> voterNodeIds = state.getOwner(HASH).getDataNodeIds();
             SimulatedNode leader = test.getNode(voterNodeIds.getFirst());
             leader.crashProcess(true);
             leader.startProcess();
@@ -171,7 +171,7 @@ class ControlPlaneTest {
                 requests.executeRequest(ListAppendApplication.READ_LISTS, read);
             }
             long hash = ListAppendApplication.READ_LISTS.hashHomePartition(read);
-            for (int nodeId : test.getState().getOwner(hash).getVoterNodeIds()) {
+            for (int nodeId : test.getState().getOwner(hash).getDataNodeIds()) {
                 assertNull(test.runCommand(nodeId, new Command.RemoveNode(nodeId)));
                 test.waitForState(state -> state.getNode(nodeId).isRemoved(), TIMEOUT_MS);
                 test.getNode(nodeId).destroyMachine();
@@ -203,7 +203,7 @@ class ControlPlaneTest {
         List<ShardRecord> shards = state.getDataShards();
         for (NodeRecord node : state.getNodes()) {
             List<Integer> indexes = shards.stream()
-                    .map(shard -> shard.getVoterNodeIds().indexOf(node.nodeId()))
+                    .map(shard -> shard.getDataNodeIds().indexOf(node.nodeId()))
                     .toList();
             assertEquals(3, indexes.stream().filter(index -> index >= 0).count(), node + " in " + shards);
             assertEquals(1, Collections.frequency(indexes, 0), node + " in " + shards);

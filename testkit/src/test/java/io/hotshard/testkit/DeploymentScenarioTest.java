@@ -36,7 +36,7 @@ final class DeploymentScenarioTest {
     private final int intactNodeId = IntStream.range(1, NODE_COUNT)
             .filter(nodeId -> !cluster.getInitialState()
                     .getShard(DirectoryShard.SHARD_ID)
-                    .getVoterNodeIds()
+                    .getDataNodeIds()
                     .contains(nodeId))
             .max()
             .orElseThrow();
@@ -55,7 +55,7 @@ final class DeploymentScenarioTest {
         IntStream.range(0, NODE_COUNT).forEach(nodeId -> deploys.setConfiguredJar(nodeId, SECOND_JAR));
         int absentNodeId = cluster.getInitialState()
                 .getShard(DirectoryShard.SHARD_ID)
-                .getVoterNodeIds()
+                .getDataNodeIds()
                 .getFirst();
         deploys.setConfiguredJar(absentNodeId, CONFLICTING_JAR);
         deploys.startAgents();

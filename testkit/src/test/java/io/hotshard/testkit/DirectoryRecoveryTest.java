@@ -43,7 +43,7 @@ final class DirectoryRecoveryTest {
         test.recoverUntilSettled();
 
         test.checkUniqueVersions();
-        assertEquals(ADDED_NODE_IDS, getOwner(0).getVoterNodeIds());
+        assertEquals(ADDED_NODE_IDS, getOwner(0).getDataNodeIds());
         assertEquals(1, test.getState().findSetting("example").version());
         assertEquals(2, test.incrementCounter(0, 0));
     }

@@ -27,7 +27,7 @@ final class DisplacedWitnessTest {
     private final RestorableCluster test = new RestorableCluster(1, NODE_COUNT, SPARE_NODE_COUNT, 1, false);
 
     private final List<Integer> shardNodeIds =
-            test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds();
+            test.cluster.getInitialState().getShard(SHARD_ID).getDataNodeIds();
     private final int witnessNodeId = IntStream.range(0, NODE_COUNT)
             .filter(nodeId -> !shardNodeIds.contains(nodeId))
             .findFirst()

@@ -34,7 +34,7 @@ final class ForkedDirectoryTest {
         while (forkedState.getVersion() < expectedState.getVersion()) {
             forkedState = createNextState(forkedState, List.of(addedNode), List.of());
         }
-        ShardRecord movedShard = forkedState.getShard(0).withVoters(List.of(2, 1, voterNodeId));
+        ShardRecord movedShard = forkedState.getShard(0).withDataNodes(List.of(2, 1, voterNodeId));
         forkedState = createNextState(forkedState, List.of(), List.of(movedShard));
 
         byte[] frame =

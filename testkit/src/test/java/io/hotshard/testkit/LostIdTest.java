@@ -343,7 +343,7 @@ final class LostIdTest {
     }
 
     private List<Integer> listReplicaNodeIds() {
-        return test.cluster.getInitialState().getShard(0).getVoterNodeIds();
+        return test.cluster.getInitialState().getShard(0).getDataNodeIds();
     }
 
     private SimulatedBackup takeBackup() throws IOException {

@@ -74,7 +74,7 @@ final class RestoredNodesTest {
                 .getRequests()
                 .executeRequest(INCREMENT, new CounterApplication.Command(PARTITION_ID, counterIds, "x".repeat(60_000)))
                 .requireResult());
-        for (int nodeId : getOwner().getVoterNodeIds()) {
+        for (int nodeId : getOwner().getDataNodeIds()) {
             var files = test.cluster
                     .getNodes()
                     .get(nodeId)
@@ -148,7 +148,7 @@ final class RestoredNodesTest {
     }
 
     private void restoreShardNodes(List<DiskImage> copies) {
-        for (int nodeId : test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds()) {
+        for (int nodeId : test.cluster.getInitialState().getShard(SHARD_ID).getDataNodeIds()) {
             test.restoreNode(nodeId, copies.get(nodeId));
         }
         test.cluster.runFor(DETECTION_MS);

@@ -74,7 +74,7 @@ final class ScaleTest {
         ClusterState state = REPORTS.get(Step.STEADY).state();
         ShardRecord owner = ScaleScenario.getOwner(state, POPULAR_EVENT_ID);
         assertTrue(
-                owner.getVoterNodeIds().stream()
+                owner.getDataNodeIds().stream()
                         .allMatch(nodeId -> state.getNode(nodeId).reserved()),
                 owner::toString);
         List<Integer> saleNodeIds = listReplicasAndRelays(state, ScaleScenario.SALE_EVENT_ID);
@@ -129,8 +129,7 @@ final class ScaleTest {
     private static List<Integer> listReplicasAndRelays(ClusterState state, long eventId) {
         ShardRecord owner = ScaleScenario.getOwner(state, eventId);
         return Stream.concat(
-                        owner.getVoterNodeIds().stream(),
-                        state.getDirectory().getRelayNodeIds(owner.shardId()).stream())
+                        owner.getDataNodeIds().stream(), state.getDirectory().getRelayNodeIds(owner.shardId()).stream())
                 .toList();
     }
 }

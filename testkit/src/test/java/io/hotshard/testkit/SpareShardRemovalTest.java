@@ -149,7 +149,7 @@ final class SpareShardRemovalTest {
         test.waitUntilSettled();
         int shardId = isolatePartition();
         ShardRecord shard = test.getState().getShard(shardId);
-        requireState(shard.getVoterNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
+        requireState(shard.getDataNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
         return shardId;
     }
 

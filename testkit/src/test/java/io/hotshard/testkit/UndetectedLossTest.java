@@ -95,7 +95,7 @@ final class UndetectedLossTest {
     }
 
     private static List<SimulatedNode> listShardNodes(RestorableCluster test) {
-        return test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds().stream()
+        return test.cluster.getInitialState().getShard(SHARD_ID).getDataNodeIds().stream()
                 .map(test.cluster.getNodes()::get)
                 .toList();
     }

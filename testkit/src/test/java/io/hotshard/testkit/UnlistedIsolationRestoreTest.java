@@ -66,7 +66,7 @@ final class UnlistedIsolationRestoreTest {
         // The controller tries to return the partition, for which no general shard has memory.
         target.cluster.runFor(TIMEOUT_MS);
         assertEquals(
-                Set.copyOf(RESERVED_NODE_IDS), Set.copyOf(getIsolatedOwner().getVoterNodeIds()));
+                Set.copyOf(RESERVED_NODE_IDS), Set.copyOf(getIsolatedOwner().getDataNodeIds()));
         assertEquals(2 * ROWS_PER_PARTITION, countRestoredRows());
     }
 
@@ -114,7 +114,7 @@ final class UnlistedIsolationRestoreTest {
 
         restoreBackup(backup, List.of(RestorableCluster.getPartition(ISOLATED_PARTITION_ID)));
 
-        requireState(target.getState().getShard(3).getVoterNodeIds().isEmpty(), "no shard was abandoned");
+        requireState(target.getState().getShard(3).getDataNodeIds().isEmpty(), "no shard was abandoned");
         assertTrue(getIsolatedOwner().isIsolatedByOperator());
     }
 
@@ -126,11 +126,11 @@ final class UnlistedIsolationRestoreTest {
         target.getNode(RESERVED_NODE_IDS.getFirst()).destroyMachine();
         runCommand(target, new Command.Isolate(partition));
         target.waitForState(state -> state.findShard(3) != null, TIMEOUT_MS);
-        requireState(!target.getState().getShard(3).getVoterNodeIds().isEmpty(), "the shard is abandoned already");
+        requireState(!target.getState().getShard(3).getDataNodeIds().isEmpty(), "the shard is abandoned already");
 
         restoreBackup(backup, List.of(partition));
 
-        requireState(target.getState().getShard(3).getVoterNodeIds().isEmpty(), "no shard was abandoned");
+        requireState(target.getState().getShard(3).getDataNodeIds().isEmpty(), "no shard was abandoned");
         assertTrue(getIsolatedOwner().isIsolatedByOperator());
     }
 

@@ -29,14 +29,14 @@ final class UnreachableLearnerTest {
     void repairsOntoThirdNodeIfTwoAreUnreachable() {
         test = new ControlledCluster(8, 0);
         test.waitUntilSettled();
-        List<Integer> initialNodeIds = test.getState().getShard(0).getVoterNodeIds();
+        List<Integer> initialNodeIds = test.getState().getShard(0).getDataNodeIds();
         test.getNode(initialNodeIds.getLast()).destroyMachine();
         Set<Integer> cutNodeIds = new HashSet<>();
 
         test.waitForState(
                 state -> {
                     ShardRecord shard = state.getShard(0);
-                    int learnerNodeId = shard.getVoterNodeIds().getLast();
+                    int learnerNodeId = shard.getDataNodeIds().getLast();
                     if (!initialNodeIds.contains(learnerNodeId) && cutNodeIds.size() < 2) {
                         cutNodeIds.add(learnerNodeId);
                         cutLink(initialNodeIds.getFirst(), learnerNodeId);
@@ -55,13 +55,13 @@ final class UnreachableLearnerTest {
         // A node that is cut off from the controller would count as unresponsive.
         int controllerNodeId = test.getState()
                 .getShard(DirectoryShard.SHARD_ID)
-                .getVoterNodeIds()
+                .getDataNodeIds()
                 .getFirst();
         ShardRecord shard = test.getState().getDataShards().stream()
-                .filter(candidate -> candidate.getVoterNodeIds().get(1) == controllerNodeId)
+                .filter(candidate -> candidate.getDataNodeIds().get(1) == controllerNodeId)
                 .findFirst()
                 .orElseThrow();
-        List<Integer> initialNodeIds = shard.getVoterNodeIds();
+        List<Integer> initialNodeIds = shard.getDataNodeIds();
         for (int nodeId = 0; nodeId < 5; nodeId++) {
             if (!initialNodeIds.contains(nodeId)) {
                 cutLink(initialNodeIds.getFirst(), nodeId);
@@ -89,7 +89,7 @@ final class UnreachableLearnerTest {
         }
         test.waitUntilSettled();
         int leaderNodeId =
-                test.getState().getShard(spareShardId).getVoterNodeIds().getFirst();
+                test.getState().getShard(spareShardId).getDataNodeIds().getFirst();
         cutLink(leaderNodeId, 7);
         cutLink(leaderNodeId, 8);
         // The control tree must have routed around the cuts.

@@ -48,7 +48,7 @@ final class WitnessCheckTest {
     private final RestorableCluster test = new RestorableCluster(1, 7, 0, 1, false);
 
     private final List<Integer> shardNodeIds =
-            test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds();
+            test.cluster.getInitialState().getShard(SHARD_ID).getDataNodeIds();
     private final List<Integer> otherNodeIds = test.cluster.getNodes().stream()
             .map(SimulatedNode::getNodeId)
             .filter(nodeId -> !shardNodeIds.contains(nodeId))

@@ -73,7 +73,7 @@ final class HotPartitionCopies {
         byte[] frame = copy.encodeFrame();
         Stream.of(status.shardId(), DirectoryShard.SHARD_ID)
                 .flatMap(shardId -> Stream.ofNullable(state.findShard(shardId)))
-                .flatMap(shard -> shard.getVoterNodeIds().stream())
+                .flatMap(shard -> shard.getDataNodeIds().stream())
                 .distinct()
                 .filter(nodeId -> nodeId != status.nodeId())
                 .forEach(nodeId -> network.sendFrame(nodeId, frame));

@@ -251,7 +251,7 @@ public final class NodeAgent {
         }
         // A finished change is repeated too, since a restored shard can have lost it.
         if (shard.replicas().version() > 0) {
-            replica.changeMembership(shard.replicas().version(), shard.getVoterNodeIds());
+            replica.changeMembership(shard.replicas().version(), shard.getDataNodeIds());
         }
         replica.orderMove(shard.outgoingMove());
     }

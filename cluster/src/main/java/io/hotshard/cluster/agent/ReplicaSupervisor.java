@@ -165,7 +165,7 @@ final class ReplicaSupervisor {
             files.deleteReplicaFiles(shard.shardId());
         } else if (shard.replicas().initialIncarnations().contains(incarnation)) {
             files.deleteReplicaFiles(shard.shardId());
-            ShardReplica.format(host.getReplicaFiles(shard.shardId()), shard.getVoterNodeIds());
+            ShardReplica.format(host.getReplicaFiles(shard.shardId()), shard.getDataNodeIds());
         }
     }
 

@@ -65,7 +65,7 @@ final class RestoreLayout {
         Map<Integer, Long> bytesByNodeId = new HashMap<>();
         mapShards(state)
                 .forEach((backupShardId, shardId) -> state.getShard(shardId)
-                        .getVoterNodeIds()
+                        .getDataNodeIds()
                         .forEach(nodeId -> bytesByNodeId.merge(nodeId, getSizeBytes(backupShardId), Long::sum)));
         return bytesByNodeId;
     }
@@ -121,7 +121,7 @@ final class RestoreLayout {
         }
         Iterator<ShardRecord> spares = state.getDataShards().stream()
                 .filter(shard -> shard.dedicated() && shard.isolation() == null)
-                .filter(shard -> !shard.getVoterNodeIds().isEmpty())
+                .filter(shard -> !shard.getDataNodeIds().isEmpty())
                 .iterator();
         for (int backupShardId : dedicatedShardIds) {
             owners.getRangesOfShard(backupShardId).stream()

@@ -74,7 +74,7 @@ final class ShardProvisioner {
                     // The backup is too small to need it.
                     return true;
                 }
-                failureCount += state.getShard(shardId).getVoterNodeIds().isEmpty() ? 1 : 0;
+                failureCount += state.getShard(shardId).getDataNodeIds().isEmpty() ? 1 : 0;
             }
             return failureCount < MAX_ATTEMPT_COUNT;
         });

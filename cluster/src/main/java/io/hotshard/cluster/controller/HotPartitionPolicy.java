@@ -79,7 +79,7 @@ final class HotPartitionPolicy implements Policy {
             return;
         }
         ShardRecord source = plan.getState().getShard(leader.shardId());
-        Predicate<NodeRecord> isIdle = node -> !source.getVoterNodeIds().contains(node.nodeId())
+        Predicate<NodeRecord> isIdle = node -> !source.getDataNodeIds().contains(node.nodeId())
                 && view.getReport(node.nodeId()).busyPercent() <= Math.max(MAX_IDLE_BUSY_PERCENT, busyPercent / 2);
         if (!IsolationPolicy.startIsolation(view, plan, isolation, isIdle.and(NodeRecord::reserved))
                 && competitionMs >= options.getMinIsolationDelayMs()) {

@@ -33,7 +33,7 @@ final class IsolationPolicy implements Policy {
         ShardRecord spare = plan.getState().getDataShards().stream()
                 .filter(ShardRecord::isSpare)
                 // An abandoned shard has no voters, but the report of its former leader can still be in the view.
-                .filter(shard -> !shard.getVoterNodeIds().isEmpty())
+                .filter(shard -> !shard.getDataNodeIds().isEmpty())
                 .filter(shard -> shard.replicas().isStable() && view.findLeader(shard.shardId()) != null)
                 .findFirst()
                 .orElse(null);
@@ -44,8 +44,9 @@ final class IsolationPolicy implements Policy {
         if (nodeIds.isEmpty() || view.isRecovering()) {
             return false;
         }
-        ShardRecord placed =
-                spare != null ? shard.withVoters(nodeIds) : shard.withReplicas(selector.createInitialVoters(nodeIds));
+        ShardRecord placed = spare != null
+                ? shard.withDataNodes(nodeIds)
+                : shard.withReplicas(selector.createInitialVoters(nodeIds));
         plan.putShard(placed);
         return true;
     }

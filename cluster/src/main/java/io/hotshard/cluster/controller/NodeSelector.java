@@ -120,7 +120,7 @@ final class NodeSelector {
     }
 
     static int getReplicationFactor(ClusterState state) {
-        return state.getShard(0).getVoterNodeIds().size();
+        return state.getShard(0).getDataNodeIds().size();
     }
 
     private boolean canHost(NodeRecord node, ShardRecord shard) {
@@ -128,6 +128,7 @@ final class NodeSelector {
         if (!node.isActive()
                 || !view.isLive(nodeId)
                 || (node.reserved() && !shard.dedicated())
+                || shard.replicas().listArbiterHostIds().contains(nodeId)
                 || isDiskFull(view, nodeId, shard)) {
             return false;
         }
@@ -154,7 +155,7 @@ final class NodeSelector {
     private Comparator<NodeRecord> orderByInterference(ShardRecord shard, List<Integer> keptNodeIds) {
         Set<Integer> peerNodeIds = state.getDataShards().stream()
                 .filter(other -> other.shardId() != shard.shardId())
-                .map(ShardRecord::getVoterNodeIds)
+                .map(ShardRecord::getDataNodeIds)
                 .filter(nodeIds -> !Collections.disjoint(nodeIds, keptNodeIds))
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
@@ -172,8 +173,8 @@ final class NodeSelector {
     }
 
     private void addShard(ShardRecord shard) {
-        leaderCounts[shard.getVoterNodeIds().getFirst()]++;
-        for (int nodeId : shard.getVoterNodeIds()) {
+        leaderCounts[shard.getDataNodeIds().getFirst()]++;
+        for (int nodeId : shard.getDataNodeIds()) {
             replicaCounts[nodeId]++;
             changeCounts[nodeId] += shard.replicas().isStable() ? 0 : 1;
             rowBytes[nodeId] += view.getLoad(shard.shardId()).rowBytes();

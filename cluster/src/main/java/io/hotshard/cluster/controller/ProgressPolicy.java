@@ -26,7 +26,7 @@ final class ProgressPolicy implements Policy {
         }
         for (NodeRecord node : plan.getState().getNodes()) {
             if (node.state() == NodeRecord.State.LEAVING
-                    && plan.getState().getShardsOnNode(node.nodeId()).isEmpty()) {
+                    && plan.getState().getShardsWithMember(node.nodeId()).isEmpty()) {
                 plan.putNode(node.withState(NodeRecord.State.REMOVED));
             }
         }

@@ -94,9 +94,8 @@ final class RangeBalancer {
     /** Moves up to fraction of the source's hashes, from the end of its widest range. */
     private Optional<ShardRecord> createMove(ShardRecord source, ShardRecord destination, double fraction) {
         long movedBytes = (long) (fraction * getRowBytes(source));
-        boolean fits = destination.getVoterNodeIds().stream()
-                .allMatch(
-                        nodeId -> source.getVoterNodeIds().contains(nodeId) || selector.hasMemory(nodeId, movedBytes));
+        boolean fits = destination.getDataNodeIds().stream()
+                .allMatch(nodeId -> source.getDataNodeIds().contains(nodeId) || selector.hasMemory(nodeId, movedBytes));
         if (!fits
                 || !view.canStartMove(source.shardId())
                 || !view.isVersionKnown(state.getShardVersion(destination.shardId()))) {

@@ -48,7 +48,7 @@ final class RepairPolicy implements Policy {
             boolean avoidsSales = phase == ReplicaSet.Phase.STABLE && shard.isIsolatedAutomatically();
             long changeMs =
                     changeTimes.observeCondition(shard.shardId(), phase == ReplicaSet.Phase.CHANGING, view.getTimeMs());
-            Optional<Integer> unsuitableNodeId = shard.getVoterNodeIds().stream()
+            Optional<Integer> unsuitableNodeId = shard.getDataNodeIds().stream()
                     .filter(nodeId -> !plan.getState().getNode(nodeId).isActive()
                             || (avoidsSales && saleNodeIds.contains(nodeId)))
                     .findFirst();
@@ -63,7 +63,7 @@ final class RepairPolicy implements Policy {
 
     /** A learner's own copy can have used its space, so its replacement must have room even after such a copy. */
     private static void replaceFullVoter(ClusterView view, Plan plan, ShardRecord shard) {
-        shard.getVoterNodeIds().reversed().stream()
+        shard.getDataNodeIds().reversed().stream()
                 .filter(nodeId -> NodeSelector.isDiskFull(view, nodeId, shard))
                 .findFirst()
                 .ifPresent(nodeId -> replaceVoter(
@@ -78,7 +78,7 @@ final class RepairPolicy implements Policy {
     /** Leaving nodes do not count, and neither do those whose replicas have all been rebuilt, however many there are. */
     private static boolean isOutage(ClusterView view, ClusterState state) {
         List<Integer> hostNodeIds = state.getShards().stream()
-                .flatMap(shard -> shard.getVoterNodeIds().stream())
+                .flatMap(shard -> shard.getDataNodeIds().stream())
                 .distinct()
                 .toList();
         long unresponsiveCount = hostNodeIds.stream()
@@ -89,7 +89,7 @@ final class RepairPolicy implements Policy {
 
     private static boolean isVoter(ClusterState state, ReplicaId replica) {
         ShardRecord shard = state.findShard(replica.shardId());
-        return shard != null && shard.getVoterNodeIds().contains(replica.nodeId());
+        return shard != null && shard.getDataNodeIds().contains(replica.nodeId());
     }
 
     /** A replica is lost only if its leader agrees, so a fault of the control tree alone moves nothing. */
@@ -97,7 +97,7 @@ final class RepairPolicy implements Policy {
         LeaderReport leader = view.findLeader(shard.shardId());
         long delayMs = view.getOptions().repairDelayMs();
         List<Integer> lostNodeIds = new ArrayList<>();
-        for (int nodeId : shard.getVoterNodeIds()) {
+        for (int nodeId : shard.getDataNodeIds()) {
             boolean unreachable = leader != null && !leader.reachableNodeIds().contains(nodeId);
             long unreachableMs = unreachableTimes.observeCondition(
                     new ReplicaId(shard.shardId(), nodeId), unreachable, view.getTimeMs());
@@ -118,9 +118,9 @@ final class RepairPolicy implements Policy {
         if (leader == null || !canStartChange(view, plan.getState(), shard)) {
             return;
         }
-        List<Integer> voterNodeIds = new ArrayList<>(shard.getVoterNodeIds());
+        List<Integer> voterNodeIds = new ArrayList<>(shard.getDataNodeIds());
         voterNodeIds.removeIf(nodeId -> nodeId == oldNodeId);
-        if (shard.getVoterNodeIds().getFirst() == oldNodeId) {
+        if (shard.getDataNodeIds().getFirst() == oldNodeId) {
             // Preferring the present leader saves a transfer.
             voterNodeIds.sort(Comparator.comparing(nodeId -> nodeId != leader.nodeId()));
         }
@@ -131,7 +131,7 @@ final class RepairPolicy implements Policy {
                 && !plan.getState().getNode(oldNodeId).isActive()
                 && voterNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
         if (newNodeId.isPresent() || directoryShrinks) {
-            plan.putShard(shard.withVoters(voterNodeIds));
+            plan.putShard(shard.withDataNodes(voterNodeIds));
         }
     }
 
@@ -149,13 +149,13 @@ final class RepairPolicy implements Policy {
 
     private static void growDirectory(ClusterView view, Plan plan) {
         ShardRecord shard = plan.getState().getShard(DirectoryShard.SHARD_ID);
-        List<Integer> voterNodeIds = new ArrayList<>(shard.getVoterNodeIds());
+        List<Integer> voterNodeIds = new ArrayList<>(shard.getDataNodeIds());
         if (shard.replicas().isStable()
                 && voterNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
             new NodeSelector(view, plan.getState())
                     .selectNode(shard, voterNodeIds, _ -> true)
                     .ifPresent(voterNodeIds::add);
-            plan.putShard(shard.withVoters(voterNodeIds));
+            plan.putShard(shard.withDataNodes(voterNodeIds));
         }
     }
 

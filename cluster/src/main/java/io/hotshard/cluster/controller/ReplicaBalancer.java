@@ -39,9 +39,9 @@ final class ReplicaBalancer {
     Optional<ShardRecord> spreadOverZones() {
         long zoneCount = countZones(nodeIds);
         return movableShards.stream()
-                .filter(shard -> countZones(shard.getVoterNodeIds())
-                        < Math.min(zoneCount, shard.getVoterNodeIds().size()))
-                .flatMap(shard -> shard.getVoterNodeIds().reversed().stream()
+                .filter(shard -> countZones(shard.getDataNodeIds())
+                        < Math.min(zoneCount, shard.getDataNodeIds().size()))
+                .flatMap(shard -> shard.getDataNodeIds().reversed().stream()
                         .flatMap(nodeId -> replaceVoter(shard, nodeId, selector.getReplicaCount(nodeId), 1).stream()))
                 .findFirst();
     }
@@ -71,14 +71,14 @@ final class ReplicaBalancer {
     private Optional<ShardRecord> relieveNode(int nodeId) {
         int maxReplicaCount = selector.getReplicaCount(nodeId) - MIN_COUNT_DIFFERENCE;
         return movableShards.stream()
-                .filter(shard -> shard.getVoterNodeIds().contains(nodeId))
-                .sorted(Comparator.comparing(shard -> shard.getVoterNodeIds().getFirst() == nodeId))
+                .filter(shard -> shard.getDataNodeIds().contains(nodeId))
+                .sorted(Comparator.comparing(shard -> shard.getDataNodeIds().getFirst() == nodeId))
                 .flatMap(shard -> replaceVoter(shard, nodeId, maxReplicaCount, 0).stream())
                 .findFirst();
     }
 
     private Optional<ShardRecord> replaceVoter(ShardRecord shard, int oldNodeId, int maxReplicaCount, int minZoneGain) {
-        List<Integer> keptNodeIds = shard.getVoterNodeIds().stream()
+        List<Integer> keptNodeIds = shard.getDataNodeIds().stream()
                 .filter(nodeId -> nodeId != oldNodeId)
                 .toList();
         return selector.selectNode(
@@ -87,11 +87,11 @@ final class ReplicaBalancer {
                         node -> node.nodeId() != oldNodeId
                                 && !NodeSelector.lacksDiskSpace(view, node, shard)
                                 && selector.getReplicaCount(node.nodeId()) <= maxReplicaCount)
-                .map(newNodeId -> shard.getVoterNodeIds().stream()
+                .map(newNodeId -> shard.getDataNodeIds().stream()
                         .map(nodeId -> nodeId == oldNodeId ? newNodeId : nodeId)
                         .toList())
-                .filter(voterNodeIds -> countZones(voterNodeIds) >= countZones(shard.getVoterNodeIds()) + minZoneGain)
-                .map(shard::withVoters);
+                .filter(voterNodeIds -> countZones(voterNodeIds) >= countZones(shard.getDataNodeIds()) + minZoneGain)
+                .map(shard::withDataNodes);
     }
 
     /**
@@ -99,13 +99,13 @@ final class ReplicaBalancer {
      */
     private Optional<ShardRecord> findLastStepOfChain(int sourceNodeId) {
         Map<Integer, List<ShardRecord>> shardsByLeader = movableShards.stream()
-                .collect(Collectors.groupingBy(shard -> shard.getVoterNodeIds().getFirst()));
+                .collect(Collectors.groupingBy(shard -> shard.getDataNodeIds().getFirst()));
         Set<Integer> unvisitedNodeIds = new HashSet<>(nodeIds);
         unvisitedNodeIds.remove(sourceNodeId);
         ArrayDeque<Integer> frontier = new ArrayDeque<>(List.of(sourceNodeId));
         while (!frontier.isEmpty()) {
             for (ShardRecord shard : shardsByLeader.getOrDefault(frontier.remove(), List.of())) {
-                for (Integer nodeId : shard.getVoterNodeIds()) {
+                for (Integer nodeId : shard.getDataNodeIds()) {
                     if (!unvisitedNodeIds.remove(nodeId)) {
                         continue;
                     }
@@ -121,7 +121,7 @@ final class ReplicaBalancer {
     }
 
     private static ShardRecord preferLeader(ShardRecord shard, int nodeId) {
-        return shard.withVoters(Stream.concat(Stream.of(nodeId), shard.getVoterNodeIds().stream())
+        return shard.withDataNodes(Stream.concat(Stream.of(nodeId), shard.getDataNodeIds().stream())
                 .distinct()
                 .toList());
     }

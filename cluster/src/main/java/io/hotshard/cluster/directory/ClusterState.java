@@ -80,6 +80,14 @@ public final class ClusterState {
         return shards.findValue(shardId);
     }
 
+    /** Returns the shards of which nodeId hosts a replica with data or an arbiter. */
+    public List<ShardRecord> getShardsWithMember(int nodeId) {
+        return getShards().stream()
+                .filter(shard -> shard.replicas().listMemberNodeIds().contains(nodeId))
+                .toList();
+    }
+
+    /** Returns the shards of which nodeId hosts a replica with data. */
     public List<ShardRecord> getShardsOnNode(int nodeId) {
         return getShards().stream()
                 .filter(shard -> shard.replicas().getNodeIds().contains(nodeId))
@@ -202,7 +210,9 @@ public final class ClusterState {
         for (int index = 0; index < getShards().size(); index++) {
             ShardRecord shard = getShards().get(index);
             requireValid(index == getShards().size() - 1 ? shard.isDirectory() : shard.shardId() == index, shard);
-            requireValid(shard.replicas().getNodeIds().stream().allMatch(nodeId -> findNode(nodeId) != null), shard);
+            requireValid(shard.replicas().hasValidArbiters(), shard);
+            requireValid(
+                    shard.replicas().listMemberNodeIds().stream().allMatch(nodeId -> findNode(nodeId) != null), shard);
             requireValid(shard.ranges().stream().allMatch(range -> range.shardId() == shard.shardId()), shard);
             requireValid(shard.isolation() == null || shard.isolation().hasValidPartition(), shard);
         }

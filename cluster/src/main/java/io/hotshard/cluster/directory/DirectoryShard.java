@@ -10,8 +10,10 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.directory.legacy.Format1State;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The application of the directory shard: one partition with a row for each record that has changed. */
 public final class DirectoryShard implements Application {
@@ -39,6 +41,9 @@ public final class DirectoryShard implements Application {
 
     record ShardRow(@PartitionId long partitionId, @Key int shardId, ShardRecord shard) {}
 
+    record Format1ShardRow(
+            @PartitionId long partitionId, @Key int shardId, Format1State.Shard shard) {}
+
     record SettingRow(@PartitionId long partitionId, @Key int nameHash, SettingRecord setting) {}
 
     record RecoveryRow(@PartitionId long partitionId, long recoveryEpoch) {}
@@ -47,9 +52,11 @@ public final class DirectoryShard implements Application {
     private static final PartitionKind KIND = PartitionKind.define("directory");
     private static final Table<VersionRow> VERSION = Table.define(1, "version", KIND, VersionRow.class);
     private static final Table<NodeRow> NODES = Table.define(2, "nodes", KIND, NodeRow.class);
-    private static final Table<ShardRow> SHARDS = Table.define(3, "shards", KIND, ShardRow.class);
+    private static final Table<Format1ShardRow> FORMAT_1_SHARDS =
+            Table.define(3, "format1Shards", KIND, Format1ShardRow.class);
     private static final Table<SettingRow> SETTINGS = Table.define(4, "settings", KIND, SettingRow.class);
     private static final Table<RecoveryRow> RECOVERY = Table.define(5, "recovery", KIND, RecoveryRow.class);
+    private static final Table<ShardRow> SHARDS = Table.define(6, "shards", KIND, ShardRow.class);
 
     public static final TransactionFunction<Empty, Snapshot> READ_SNAPSHOT = TransactionFunction.define(
                     "readSnapshot", Empty.class, Snapshot.class)
@@ -63,7 +70,7 @@ public final class DirectoryShard implements Application {
 
     @Override
     public List<Table<?>> getTables() {
-        return List.of(VERSION, NODES, SHARDS, SETTINGS, RECOVERY);
+        return List.of(VERSION, NODES, FORMAT_1_SHARDS, SETTINGS, RECOVERY, SHARDS);
     }
 
     @Override
@@ -76,7 +83,14 @@ public final class DirectoryShard implements Application {
                 ClusterState.INITIAL_VERSION,
                 readVersion(context),
                 readRecords(context, NODES, NodeRow::node),
-                readRecords(context, SHARDS, ShardRow::shard),
+                Stream.concat(
+                                readRecords(
+                                        context,
+                                        FORMAT_1_SHARDS,
+                                        row -> row.shard().toRecord())
+                                        .stream(),
+                                readRecords(context, SHARDS, ShardRow::shard).stream())
+                        .toList(),
                 readRecords(context, SETTINGS, SettingRow::setting));
         RecoveryRow recovery = context.get(RECOVERY, PARTITION_ID);
         return Result.ok(new Snapshot(changes, context.getTimeMs(), recovery == null ? 0 : recovery.recoveryEpoch()));
@@ -91,6 +105,8 @@ public final class DirectoryShard implements Application {
         context.put(RECOVERY, new RecoveryRow(PARTITION_ID, change.recoveryEpoch()));
         if (delta.baseVersion() == ClusterState.INITIAL_VERSION) {
             readRecords(context, NODES, NodeRow::nodeId).forEach(key -> context.delete(NODES, PARTITION_ID, key));
+            readRecords(context, FORMAT_1_SHARDS, Format1ShardRow::shardId)
+                    .forEach(key -> context.delete(FORMAT_1_SHARDS, PARTITION_ID, key));
             readRecords(context, SHARDS, ShardRow::shardId).forEach(key -> context.delete(SHARDS, PARTITION_ID, key));
             readRecords(context, SETTINGS, SettingRow::nameHash)
                     .forEach(key -> context.delete(SETTINGS, PARTITION_ID, key));
@@ -99,6 +115,7 @@ public final class DirectoryShard implements Application {
             context.put(NODES, new NodeRow(PARTITION_ID, node.nodeId(), node));
         }
         for (ShardRecord shard : delta.shards()) {
+            context.delete(FORMAT_1_SHARDS, PARTITION_ID, shard.shardId());
             context.put(SHARDS, new ShardRow(PARTITION_ID, shard.shardId(), shard));
         }
         for (SettingRecord setting : delta.settings()) {

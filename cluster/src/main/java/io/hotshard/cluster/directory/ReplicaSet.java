@@ -1,5 +1,6 @@
 package io.hotshard.cluster.directory;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,17 +9,22 @@ import java.util.stream.Stream;
  * Where a shard's replicas should be.
  *
  * @param version grows with each change; the shard logs it with its membership, and ignores lower ones
- * @param voterNodeIds the intended voters, with the preferred leader first; empty if the shard was abandoned
- * @param leavingNodeIds the nodes that may still vote, and so keep their replicas until the phase is STABLE
+ * @param dataNodeIds the intended replicas with data, the preferred leader first; empty if the shard was abandoned
+ * @param leavingNodeIds the former dataNodeIds that may still count, and so keep their replicas until the phase is STABLE
  * @param initialIncarnations the only processes that may initialize the shard, so a node that lost its files never does
+ * @param demotedNodeIds those of dataNodeIds that do not vote
+ * @param arbiterNodeIds the nodes that vote in their place, and store no data
+ * @param leavingArbiterNodeIds like leavingNodeIds, for arbiters
  */
 public record ReplicaSet(
         long version,
         Phase phase,
-        List<Integer> voterNodeIds,
-
+        List<Integer> dataNodeIds,
         List<Integer> leavingNodeIds,
-        List<Long> initialIncarnations) {
+        List<Long> initialIncarnations,
+        List<Integer> demotedNodeIds,
+        List<Integer> arbiterNodeIds,
+        List<Integer> leavingArbiterNodeIds) {
     /** Whether the shard has reached the intended voters. */
     public enum Phase {
         /** No leader has been seen yet, so the shard holds nothing. */
@@ -31,12 +37,13 @@ public record ReplicaSet(
     static final Comparator<ReplicaSet> CHANGE_ORDER =
             Comparator.comparingLong(ReplicaSet::version).thenComparing(ReplicaSet::isInitialized);
 
-    public static ReplicaSet createStable(List<Integer> voterNodeIds) {
-        return new ReplicaSet(0, Phase.STABLE, voterNodeIds, List.of(), List.of());
+    public static ReplicaSet createStable(List<Integer> dataNodeIds) {
+        return new ReplicaSet(0, Phase.STABLE, dataNodeIds, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
-    public static ReplicaSet createInitial(List<Integer> voterNodeIds, List<Long> initialIncarnations) {
-        return new ReplicaSet(0, Phase.INITIAL, voterNodeIds, List.of(), initialIncarnations);
+    public static ReplicaSet createInitial(List<Integer> dataNodeIds, List<Long> initialIncarnations) {
+        return new ReplicaSet(
+                0, Phase.INITIAL, dataNodeIds, List.of(), initialIncarnations, List.of(), List.of(), List.of());
     }
 
     public boolean isStable() {
@@ -44,25 +51,73 @@ public record ReplicaSet(
     }
 
     private boolean isInitialized() {
-        return phase != Phase.INITIAL && !voterNodeIds.isEmpty();
+        return phase != Phase.INITIAL && !dataNodeIds.isEmpty();
     }
 
-    /** Returns all nodes that host a replica. */
+    /** Returns the intended voters, the arbiters last. */
+    public List<Integer> listVoterNodeIds() {
+        return concatenateLists(subtractList(dataNodeIds, demotedNodeIds), arbiterNodeIds);
+    }
+
+    /** Returns all nodes that host a replica with data, the demoted ones last. */
     public List<Integer> getNodeIds() {
-        return leavingNodeIds.isEmpty()
-                ? voterNodeIds
-                : Stream.concat(voterNodeIds.stream(), leavingNodeIds.stream()).toList();
+        return concatenateLists(
+                subtractList(concatenateLists(dataNodeIds, leavingNodeIds), demotedNodeIds), demotedNodeIds);
     }
 
-    public ReplicaSet startChange(List<Integer> newVoterNodeIds) {
+    /** Returns all nodes that host an arbiter. */
+    public List<Integer> listArbiterHostIds() {
+        return concatenateLists(arbiterNodeIds, leavingArbiterNodeIds);
+    }
 
-        List<Integer> newLeavingNodeIds = getNodeIds().stream()
-                .filter(nodeId -> !newVoterNodeIds.contains(nodeId))
-                .toList();
-        return new ReplicaSet(version + 1, Phase.CHANGING, List.copyOf(newVoterNodeIds), newLeavingNodeIds, List.of());
+    /** Returns all nodes that host a replica with data or an arbiter. */
+    public List<Integer> listMemberNodeIds() {
+        return concatenateLists(getNodeIds(), listArbiterHostIds());
+    }
+
+    /** Keeps an arbiter for each demoted node among newDataNodeIds, which must exclude the hosts of arbiters. */
+    public ReplicaSet startChange(List<Integer> newDataNodeIds) {
+        List<Integer> keptNodeIds =
+                demotedNodeIds.stream().filter(newDataNodeIds::contains).toList();
+        return startChange(newDataNodeIds, keptNodeIds, arbiterNodeIds.subList(0, keptNodeIds.size()));
+    }
+
+    ReplicaSet startChange(
+            List<Integer> newDataNodeIds, List<Integer> newDemotedNodeIds, List<Integer> newArbiterNodeIds) {
+        return new ReplicaSet(
+                version + 1,
+                Phase.CHANGING,
+                List.copyOf(newDataNodeIds),
+                subtractList(getNodeIds(), newDataNodeIds),
+                List.of(),
+                List.copyOf(newDemotedNodeIds),
+                List.copyOf(newArbiterNodeIds),
+                subtractList(listArbiterHostIds(), newArbiterNodeIds));
     }
 
     public ReplicaSet finishChange() {
-        return new ReplicaSet(version, Phase.STABLE, voterNodeIds, List.of(), List.of());
+        return new ReplicaSet(
+                version, Phase.STABLE, dataNodeIds, List.of(), List.of(), demotedNodeIds, arbiterNodeIds, List.of());
+    }
+
+    /** Returns whether each demoted replica has one arbiter, and no node has both roles. */
+    boolean hasValidArbiters() {
+        return demotedNodeIds.size() == arbiterNodeIds.size()
+                && dataNodeIds.containsAll(demotedNodeIds)
+                && Collections.disjoint(getNodeIds(), listArbiterHostIds());
+    }
+
+    private static List<Integer> concatenateLists(List<Integer> first, List<Integer> second) {
+        return second.isEmpty()
+                ? first
+                : Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    private static List<Integer> subtractList(List<Integer> nodeIds, List<Integer> excludedNodeIds) {
+        return excludedNodeIds.isEmpty()
+                ? nodeIds
+                : nodeIds.stream()
+                        .filter(nodeId -> !excludedNodeIds.contains(nodeId))
+                        .toList();
     }
 }

@@ -52,16 +52,23 @@ public record ShardRecord(
         return !replicas.isStable() || outgoingMove != null;
     }
 
-    public List<Integer> getVoterNodeIds() {
-        return replicas.voterNodeIds();
+    /** Returns the intended replicas with data, whether or not they vote. The preferred leader is first. */
+    public List<Integer> getDataNodeIds() {
+        return replicas.dataNodeIds();
     }
 
     public ShardRecord withReplicas(ReplicaSet newReplicas) {
         return new ShardRecord(shardId, newReplicas, ranges, outgoingMove, dedicated, isolation);
     }
 
-    public ShardRecord withVoters(List<Integer> voterNodeIds) {
-        return voterNodeIds.equals(getVoterNodeIds()) ? this : withReplicas(replicas.startChange(voterNodeIds));
+    public ShardRecord withDataNodes(List<Integer> dataNodeIds) {
+        return dataNodeIds.equals(getDataNodeIds()) ? this : withReplicas(replicas.startChange(dataNodeIds));
+    }
+
+    public ShardRecord withArbiters(List<Integer> demotedNodeIds, List<Integer> arbiterNodeIds) {
+        return demotedNodeIds.equals(replicas.demotedNodeIds()) && arbiterNodeIds.equals(replicas.arbiterNodeIds())
+                ? this
+                : withReplicas(replicas.startChange(getDataNodeIds(), demotedNodeIds, arbiterNodeIds));
     }
 
     public ShardRecord withRanges(List<ShardRange> newRanges) {

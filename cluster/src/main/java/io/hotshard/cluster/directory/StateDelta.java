@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.cluster.directory.legacy.Format1State;
 import java.util.List;
 
 /**
@@ -18,7 +19,8 @@ public record StateDelta(
         List<ShardRecord> shards,
         List<SettingRecord> settings) {
     private static final Codec<StateDelta> CODEC = Codecs.getCodec(StateDelta.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_WITHOUT_ARBITERS = 1;
 
     public boolean isEmpty() {
         return nodes.isEmpty() && shards.isEmpty() && settings.isEmpty();
@@ -33,7 +35,10 @@ public record StateDelta(
 
     public static StateDelta decodeBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        UnsupportedFormatException.checkVersion("the cluster state", reader.readByte(), FORMAT_VERSION, FORMAT_VERSION);
-        return CODEC.decode(reader);
+        int format = reader.readByte();
+        UnsupportedFormatException.checkVersion("the cluster state", format, VERSION_WITHOUT_ARBITERS, FORMAT_VERSION);
+        return format == FORMAT_VERSION
+                ? CODEC.decode(reader)
+                : Codecs.getCodec(Format1State.class).decode(reader).toDelta();
     }
 }

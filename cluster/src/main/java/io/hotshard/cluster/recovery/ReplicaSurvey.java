@@ -55,7 +55,7 @@ public record ReplicaSurvey(
                 .max(Comparator.comparingLong(MembershipStatus::index))
                 .filter(membership -> !isObsolete(membership, replicaSet, statusFinder))
                 .map(MembershipStatus::listVoterSets)
-                .orElse(List.of(replicaSet.voterNodeIds()));
+                .orElse(List.of(replicaSet.dataNodeIds()));
     }
 
     /** Returns whether nodeIds include a majority of each of voterSets. */

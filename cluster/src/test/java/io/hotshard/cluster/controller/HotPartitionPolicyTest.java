@@ -23,7 +23,7 @@ final class HotPartitionPolicyTest {
     void isolatesOnReservedNodesWithinSeconds() {
         PolicyModel model = createCluster(3);
         model.runFor(6);
-        assertEquals(3, countReservedNodes(model, getOwner(model, PARTITION).getVoterNodeIds()));
+        assertEquals(3, countReservedNodes(model, getOwner(model, PARTITION).getDataNodeIds()));
     }
 
     @Test
@@ -60,8 +60,8 @@ final class HotPartitionPolicyTest {
         model.runFor(10);
 
         ShardRecord sale = getOwner(model, SALE_PARTITION);
-        assertEquals(0, countReservedNodes(model, getOwner(model, PARTITION).getVoterNodeIds()));
-        assertEquals(3, countReservedNodes(model, sale.getVoterNodeIds()));
+        assertEquals(0, countReservedNodes(model, getOwner(model, PARTITION).getDataNodeIds()));
+        assertEquals(3, countReservedNodes(model, sale.getDataNodeIds()));
         assertEquals(
                 reservedNodeCount - 3,
                 countReservedNodes(model, model.state.getDirectory().getRelayNodeIds(sale.shardId())));
@@ -101,7 +101,7 @@ final class HotPartitionPolicyTest {
                 GENERAL_NODE_COUNT);
         model.hotPartition = PARTITION;
         model.backgroundCallsPerSecond = 600;
-        model.busyPercents.put(getOwner(model, PARTITION).getVoterNodeIds().getFirst(), 90);
+        model.busyPercents.put(getOwner(model, PARTITION).getDataNodeIds().getFirst(), 90);
         model.runFor(1);
         return model;
     }

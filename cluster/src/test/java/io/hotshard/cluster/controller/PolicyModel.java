@@ -123,10 +123,10 @@ final class PolicyModel {
     }
 
     private Optional<LeaderReport> createLeaderReport(ShardRecord shard, int nodeId) {
-        List<Integer> liveNodeIds = shard.getVoterNodeIds().stream()
+        List<Integer> liveNodeIds = shard.getDataNodeIds().stream()
                 .filter(id -> !deadNodeIds.contains(id))
                 .toList();
-        if (liveNodeIds.size() <= shard.getVoterNodeIds().size() / 2 || liveNodeIds.getFirst() != nodeId) {
+        if (liveNodeIds.size() <= shard.getDataNodeIds().size() / 2 || liveNodeIds.getFirst() != nodeId) {
             return Optional.empty();
         }
         boolean hot =
@@ -145,7 +145,7 @@ final class PolicyModel {
                 1,
                 completesChanges ? shard.replicas().version() : 0,
                 liveNodeIds,
-                liveNodeIds.size() == shard.getVoterNodeIds().size(),
+                liveNodeIds.size() == shard.getDataNodeIds().size(),
                 ranges.getRangesOfShard(shard.shardId()),
                 refusesMoves ? shard.outgoingMove() : null,
                 List.of(),

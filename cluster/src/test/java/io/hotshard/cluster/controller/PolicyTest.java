@@ -65,11 +65,11 @@ class PolicyTest {
     @Test
     void redirectsARepairWhoseDestinationIsLost() {
         PolicyModel model = PolicyModel.createCluster(12, 1);
-        int lostNodeId = model.state.getShard(0).getVoterNodeIds().getLast();
+        int lostNodeId = model.state.getShard(0).getDataNodeIds().getLast();
         model.deadNodeIds.add(lostNodeId);
         model.completesChanges = false;
         model.runFor(25);
-        int firstDestination = model.state.getShard(0).getVoterNodeIds().getLast();
+        int firstDestination = model.state.getShard(0).getDataNodeIds().getLast();
         model.deadNodeIds.add(firstDestination);
         model.runFor(25);
 
@@ -81,19 +81,19 @@ class PolicyTest {
     @Test
     void redirectsAChangeWhoseDestinationIsBeingRemoved() {
         PolicyModel model = startStalledRepair();
-        int destinationId = model.state.getShard(0).getVoterNodeIds().getLast();
+        int destinationId = model.state.getShard(0).getDataNodeIds().getLast();
         model.applyCommand(new Command.RemoveNode(destinationId));
         model.runFor(5);
-        assertFalse(model.state.getShard(0).getVoterNodeIds().contains(destinationId));
+        assertFalse(model.state.getShard(0).getDataNodeIds().contains(destinationId));
     }
 
     @Test
     void redirectsAChangeWhoseDestinationHasNoDiskSpace() {
         PolicyModel model = startStalledRepair();
-        int destinationId = model.state.getShard(0).getVoterNodeIds().getLast();
+        int destinationId = model.state.getShard(0).getDataNodeIds().getLast();
         model.usableDiskBytesByNodeId.put(destinationId, 0L);
         model.runFor(25);
-        assertFalse(model.state.getShard(0).getVoterNodeIds().contains(destinationId));
+        assertFalse(model.state.getShard(0).getDataNodeIds().contains(destinationId));
         model.completesChanges = true;
         model.runFor(5);
         assertUnchanged(model);
@@ -104,13 +104,13 @@ class PolicyTest {
         PolicyModel model = PolicyModel.createCluster(5, 1);
         model.rowBytesByShardId.put(0, 1000L << 20);
         IntStream.range(0, 5).forEach(nodeId -> model.usableDiskBytesByNodeId.put(nodeId, 1500L << 20));
-        model.deadNodeIds.add(model.state.getShard(0).getVoterNodeIds().getLast());
+        model.deadNodeIds.add(model.state.getShard(0).getDataNodeIds().getLast());
         model.completesChanges = false;
         model.runFor(25);
         ShardRecord repairing = model.state.getShard(0);
         assertTrue(repairing.hasOperation());
 
-        model.usableDiskBytesByNodeId.put(repairing.getVoterNodeIds().getLast(), 700L << 20);
+        model.usableDiskBytesByNodeId.put(repairing.getDataNodeIds().getLast(), 700L << 20);
         model.runFor(60);
         assertEquals(repairing, model.state.getShard(0));
     }
@@ -118,7 +118,7 @@ class PolicyTest {
     @Test
     void repairsOntoNoFullDiskHoweverSmallTheShard() {
         PolicyModel model = PolicyModel.createCluster(5, 1);
-        List<Integer> voterNodeIds = model.state.getShard(0).getVoterNodeIds();
+        List<Integer> voterNodeIds = model.state.getShard(0).getDataNodeIds();
         int fullNodeId = IntStream.range(0, 5)
                 .filter(id -> !voterNodeIds.contains(id))
                 .findFirst()
@@ -126,7 +126,7 @@ class PolicyTest {
         model.usableDiskBytesByNodeId.put(fullNodeId, 0L);
         model.deadNodeIds.add(voterNodeIds.getLast());
         model.runFor(30);
-        List<Integer> repairedNodeIds = model.state.getShard(0).getVoterNodeIds();
+        List<Integer> repairedNodeIds = model.state.getShard(0).getDataNodeIds();
         assertFalse(
                 repairedNodeIds.contains(fullNodeId) || repairedNodeIds.contains(voterNodeIds.getLast()),
                 repairedNodeIds::toString);
@@ -134,7 +134,7 @@ class PolicyTest {
 
     private static PolicyModel startStalledRepair() {
         PolicyModel model = PolicyModel.createCluster(12, 1);
-        model.deadNodeIds.add(model.state.getShard(0).getVoterNodeIds().getLast());
+        model.deadNodeIds.add(model.state.getShard(0).getDataNodeIds().getLast());
         model.completesChanges = false;
         model.runFor(25);
         assertTrue(model.state.getShard(0).hasOperation());
@@ -154,7 +154,7 @@ class PolicyTest {
         assertEquals(List.of(), model.state.getShardsOnNode(4));
         for (ShardRecord shard : model.state.getShards()) {
             List<NodeRecord> nodes =
-                    shard.getVoterNodeIds().stream().map(model.state::getNode).toList();
+                    shard.getDataNodeIds().stream().map(model.state::getNode).toList();
             assertEquals(3, nodes.stream().map(NodeRecord::zone).distinct().count(), nodes.toString());
             assertEquals(
                     nodes.size(),
@@ -193,7 +193,7 @@ class PolicyTest {
         List<ShardRecord> changedShards =
                 model.state.createDelta(ClusterState.INITIAL_VERSION).shards();
         assertEquals(3, changedShards.size());
-        changedShards.forEach(shard -> assertTrue(shard.getVoterNodeIds().getLast() >= 50, shard::toString));
+        changedShards.forEach(shard -> assertTrue(shard.getDataNodeIds().getLast() >= 50, shard::toString));
         assertUnchanged(model);
     }
 
@@ -247,7 +247,7 @@ class PolicyTest {
         model.rowBytesByShardId.put(0, 1500L << 20);
         model.runFor(120);
 
-        assertEquals(Set.of(3, 4, 5), Set.copyOf(model.state.getShard(1).getVoterNodeIds()));
+        assertEquals(Set.of(3, 4, 5), Set.copyOf(model.state.getShard(1).getDataNodeIds()));
         assertEquals(0.5, HashRanges.computeShare(model.state.getShard(1)), 0.01);
         assertUnchanged(model);
     }
@@ -255,14 +255,14 @@ class PolicyTest {
     @Test
     void isolatesAPartitionThatStaysHotAndReturnsItWhenItHasCooled() {
         PolicyModel model = createBusyCluster();
-        List<Integer> sourceNodeIds = model.state.getOwner(HASH).getVoterNodeIds();
+        List<Integer> sourceNodeIds = model.state.getOwner(HASH).getDataNodeIds();
         model.runFor(40);
         assertNull(model.state.findIsolatingShard(HASH));
 
         model.runFor(15);
         assertEquals(new Isolation(PARTITION, true), model.state.getOwner(HASH).isolation());
         assertTrue(
-                Collections.disjoint(sourceNodeIds, model.state.getOwner(HASH).getVoterNodeIds()));
+                Collections.disjoint(sourceNodeIds, model.state.getOwner(HASH).getDataNodeIds()));
         assertUnchanged(model);
 
         model.hotPartition = null;
@@ -288,7 +288,7 @@ class PolicyTest {
         PolicyModel model = PolicyModel.createCluster(8, 8);
         model.hotPartition = PARTITION;
         model.backgroundCallsPerSecond = 5_000;
-        model.busyPercents.put(model.state.getOwner(HASH).getVoterNodeIds().getFirst(), 90);
+        model.busyPercents.put(model.state.getOwner(HASH).getDataNodeIds().getFirst(), 90);
         return model;
     }
 

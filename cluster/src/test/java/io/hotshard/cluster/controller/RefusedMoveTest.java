@@ -49,7 +49,7 @@ final class RefusedMoveTest {
     void doublesDelayBetweenRefusedAutomaticIsolations() {
         model.refusesMoves = true;
         model.hotPartition = PARTITION;
-        model.busyPercents.put(getOwner().getVoterNodeIds().getFirst(), 90);
+        model.busyPercents.put(getOwner().getDataNodeIds().getFirst(), 90);
 
         int attemptCount = 0;
         for (int second = 0; second < 1000; second++) {

@@ -27,7 +27,7 @@ final class ReplicaLayoutTest {
                     state.getShardsOnNode(nodeId).stream()
                             .filter(ShardRecord::isGeneral)
                             .count());
-            assertEquals(nodeId, state.getShard(nodeId).getVoterNodeIds().getFirst());
+            assertEquals(nodeId, state.getShard(nodeId).getDataNodeIds().getFirst());
         }
     }
 
@@ -58,7 +58,7 @@ final class ReplicaLayoutTest {
         List<ShardRecord> shards = state.getDataShards();
         return shards.stream()
                 .flatMapToLong(shard -> shards.subList(0, shard.shardId()).stream()
-                        .mapToLong(other -> countVoters(other, shard.getVoterNodeIds()::contains)))
+                        .mapToLong(other -> countVoters(other, shard.getDataNodeIds()::contains)))
                 .max()
                 .orElseThrow();
     }
@@ -72,12 +72,12 @@ final class ReplicaLayoutTest {
     private static long countStoppedShards(ClusterState state, IntPredicate hasFailed) {
         return state.getShards().stream()
                 .filter(shard ->
-                        countVoters(shard, hasFailed) > shard.getVoterNodeIds().size() / 2)
+                        countVoters(shard, hasFailed) > shard.getDataNodeIds().size() / 2)
                 .count();
     }
 
     private static long countVoters(ShardRecord shard, IntPredicate filter) {
-        return shard.getVoterNodeIds().stream().filter(filter::test).count();
+        return shard.getDataNodeIds().stream().filter(filter::test).count();
     }
 
     private static List<NodeRecord> createNodes(int nodeCount, int zoneCount) {

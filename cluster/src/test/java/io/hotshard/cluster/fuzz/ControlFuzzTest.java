@@ -57,7 +57,7 @@ final class ControlFuzzTest {
 
     static List<ControlMessage> createMessages() {
         ShardRecord shard = INITIAL_STATE.getShard(1);
-        ShardRecord changedShard = shard.withVoters(List.of(1, 2, NODE_COUNT))
+        ShardRecord changedShard = shard.withDataNodes(List.of(1, 2, NODE_COUNT))
                 .withOutgoingMove(new ShardRange(5, 7, 0))
                 .withIsolation(new Isolation("event:42", true));
         LeaderReport leader = new LeaderReport(

@@ -140,7 +140,7 @@ final class ClusterAssessment {
             String name = StatusReport.formatShardName(shard.shardId());
             if (!shard.replicas().isStable()) {
                 String verb = shard.replicas().phase() == ReplicaSet.Phase.INITIAL ? "creating " : "placing ";
-                operations.add(verb + name + " on nodes " + shard.getVoterNodeIds());
+                operations.add(verb + name + " on nodes " + shard.getDataNodeIds());
             }
             if (shard.outgoingMove() != null) {
                 operations.add("moving a range from " + name + " to shard "

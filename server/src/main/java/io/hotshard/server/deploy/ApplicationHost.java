@@ -386,7 +386,7 @@ public final class ApplicationHost implements AutoCloseable {
             return current != null
                     && current.getClusterState()
                             .getShard(DirectoryShard.SHARD_ID)
-                            .getVoterNodeIds()
+                            .getDataNodeIds()
                             .contains(nodeId);
         }
 

@@ -99,7 +99,7 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
                         .filter(NodeRecord::isActive)
                         .map(NodeRecord::nodeId)
                         .toList()
-                : state.getShard(DirectoryShard.SHARD_ID).getVoterNodeIds();
+                : state.getShard(DirectoryShard.SHARD_ID).getDataNodeIds();
         List<Integer> missingNodeIds = nodeIds.stream()
                 .filter(nodeId -> !reportingNodeIds.contains(nodeId))
                 .sorted()

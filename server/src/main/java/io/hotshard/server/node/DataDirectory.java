@@ -160,7 +160,7 @@ public final class DataDirectory implements AutoCloseable {
         if (files.listFiles().isEmpty()) {
             files.createFile(UNFINISHED_FORMAT_FILE_NAME).close();
             files.syncDirectory();
-            ShardReplica.format(files, shard.getVoterNodeIds());
+            ShardReplica.format(files, shard.getDataNodeIds());
             files.deleteDurablyIfExists(UNFINISHED_FORMAT_FILE_NAME);
         }
     }

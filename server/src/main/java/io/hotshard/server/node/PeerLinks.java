@@ -81,8 +81,8 @@ final class PeerLinks implements NodeTransport {
      * and to those that it needs during the sale of an isolated partition.
      */
     void applyState(ClusterState state) {
-        Stream<Integer> replicaPeerIds =
-                state.getShardsOnNode(nodeId).stream().flatMap(shard -> shard.replicas().getNodeIds().stream());
+        Stream<Integer> replicaPeerIds = state.getShardsWithMember(nodeId).stream()
+                .flatMap(shard -> shard.replicas().listMemberNodeIds().stream());
         Stream<Integer> relayPeerIds = state.getDataShards().stream()
                 .filter(ShardRecord::isIsolatedByOperator)
                 .flatMap(shard ->

@@ -174,18 +174,18 @@ public final class ConfigurationTest {
     @Test
     void storesTheReplicaLayout() throws IOException {
         ClusterState state = readEditedConfig("^", "").createInitialState();
-        assertEquals(List.of(1, 11, 20), state.getShard(1).getVoterNodeIds());
+        assertEquals(List.of(1, 11, 20), state.getShard(1).getDataNodeIds());
     }
 
     @Test
     void keepsTheConsecutiveReplicasOfAReleasedCluster() throws IOException {
         ClusterState state =
                 readEditedConfig(",\\s*\"replicaLayout\"[^}]*}", "").createInitialState();
-        assertEquals(List.of(1, 2, 3), state.getShard(1).getVoterNodeIds());
-        assertEquals(List.of(29, 0, 1), state.getShard(29).getVoterNodeIds());
+        assertEquals(List.of(1, 2, 3), state.getShard(1).getDataNodeIds());
+        assertEquals(List.of(29, 0, 1), state.getShard(29).getDataNodeIds());
         assertEquals(
                 List.of(29, 28, 27, 26, 25),
-                state.getShard(DirectoryShard.SHARD_ID).getVoterNodeIds());
+                state.getShard(DirectoryShard.SHARD_ID).getDataNodeIds());
     }
 
     @ParameterizedTest

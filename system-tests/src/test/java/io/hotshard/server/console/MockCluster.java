@@ -117,7 +117,7 @@ final class MockCluster implements AutoCloseable {
     }
 
     private List<Integer> getReplicaNodeIds(int shardId) {
-        return state.getShard(shardId).getVoterNodeIds();
+        return state.getShard(shardId).getDataNodeIds();
     }
 
     private String formatReport(int nodeId) {
