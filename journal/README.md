@@ -59,6 +59,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The row store](design/row-store.md)
 - [One command for a run on many machines](design/scenarios.md)
 - [Scheduled calls that fail](design/scheduled-calls.md)
+- [A shard's record of the schemas that have written it](design/schema-lineage.md)
 - [Seat inventory](design/seat-inventory.md)
 - [Sequenced links between shard leaders](design/sequenced-links.md)
 - [Shards whose histories disagree](design/shard-history.md)

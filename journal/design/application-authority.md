@@ -96,9 +96,7 @@ was rejected: a lost upload would then block the release that repairs it. Lettin
 `restore` resets that record through `ApplicationHistory.firstVersion`. On real processes the check alone changed nothing: both deploys had the same revision,
 so the returning nodes never received the later one, and kept running the lost jar. A node now announces a setting whose value has changed, too.
 
-The command still accepts the jar, which stays a known issue. Treating each such start as a recovery would refuse `deploy` after every power loss that leaves any node dead.
-The record is the node's and not the shard's. So it does not protect a replica that received the lost jar's effects without running it, and a returning node
-can run the lost jar until it has the directory's state. A record in the shard's log would cover both, and was not built.
+The command still accepted the jar, and the record was the node's and not the shard's. A [record in each shard's log](schema-lineage.md) has replaced this check.
 
 **The only node with a lost deploy stopped after its adoption.** `deploy` failed, because no node had the running release's history. It now rebuilds one from the
 nodes' records. That is complete if all nodes answer, or if adding the new jar's schema gives the digest of the missing history. A node that lacks the running release

@@ -8,7 +8,7 @@ This follows the open leads of [deploy-and-upgrade-faults.md](deploy-and-upgrade
 | Nine added nodes displace the only intact witness, and the shard is restored | Old state, and `HEALTHY` | 2 of 2 | Four added nodes | Fixed |
 | After the directory's recovery, `remove-node` names the stopped nodes of a shard that ran a lost deploy | An incompatible jar ran on that shard | 2 of 2 | No deploys | Fixed |
 | An upgrade from b3c411d with a dead node | `status` and `recover` advised only the command that had just failed | 2 of 2 | None | Fixed |
-| All voters of the directory are restored from before a deploy | An incompatible jar ran on a shard of the stopped nodes | 2 of 2 | No deploys | Those nodes refuse it; its acceptance is a known issue |
+| All voters of the directory are restored from before a deploy | An incompatible jar ran on a shard of the stopped nodes | 2 of 2 | No deploys | [Fixed later](../design/schema-lineage.md) |
 | A node returns with a lost deploy and a blocked HTTP port, and is then emptied | No node had an application, and `deploy` failed | 2 of 2 | It returns with its data | Fixed |
 
 Each fixed scenario passed one run with its fix. See [application-authority.md](../design/application-authority.md) and [former-witnesses.md](../design/former-witnesses.md).

@@ -4,6 +4,7 @@ import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.Schema.FunctionSchema;
+import io.hotshard.api.schema.SchemaLineage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ public final class Catalog {
     private final long version;
     private final FunctionMonitor monitor;
     private final LegacyResults legacyResults;
+    private final String applicationId;
+    private final SchemaLineage lineage;
 
     /** Everything for which application code runs. */
     private record Declarations(
@@ -50,7 +53,14 @@ public final class Catalog {
 
     /** version grows with every deploy, a rollback included. */
     public Catalog(Application application, long version, FunctionMonitor monitor) {
-        this(Declarations.collectFrom(application, version, monitor), version, monitor, List.of(), LegacyResults.NONE);
+        this(
+                Declarations.collectFrom(application, version, monitor),
+                version,
+                monitor,
+                List.of(),
+                LegacyResults.NONE,
+                "",
+                SchemaLineage.EMPTY);
     }
 
     private Catalog(
@@ -58,11 +68,15 @@ public final class Catalog {
             long version,
             FunctionMonitor monitor,
             List<Schema> history,
-            LegacyResults legacyResults) {
+            LegacyResults legacyResults,
+            String applicationId,
+            SchemaLineage lineage) {
         this.declarations = declarations;
         this.version = version;
         this.monitor = monitor;
         this.legacyResults = legacyResults;
+        this.applicationId = applicationId;
+        this.lineage = lineage;
         for (Table<?> table : declarations.tables()) {
             if (tablesById[table.getId()] != null || tablesByName.put(table.getName(), table) != null) {
                 throw new IllegalArgumentException(
@@ -95,7 +109,23 @@ public final class Catalog {
 
     /** Returns this version for a cluster that has run the schemas of history, with which it must be compatible. */
     public Catalog withHistory(List<Schema> history, LegacyResults newLegacyResults) {
-        return new Catalog(declarations, version, monitor, history, newLegacyResults);
+        return new Catalog(declarations, version, monitor, history, newLegacyResults, applicationId, lineage);
+    }
+
+    /** Like {@link #withHistory}, for a release of the directory. newLineage names the schemas of history. */
+    public Catalog withRelease(
+            String newApplicationId, SchemaLineage newLineage, List<Schema> history, LegacyResults newLegacyResults) {
+        return new Catalog(declarations, version, monitor, history, newLegacyResults, newApplicationId, newLineage);
+    }
+
+    /** A directory that has lost a deploy can name another release without a higher version. */
+    public boolean supersedesCatalog(Catalog current) {
+        return version > current.version
+                || (version >= 0 && !(applicationId.equals(current.applicationId) && lineage.equals(current.lineage)));
+    }
+
+    public SchemaLineage getLineage() {
+        return lineage;
     }
 
     public Schema getSchema() {

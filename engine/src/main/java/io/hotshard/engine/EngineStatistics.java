@@ -1,5 +1,6 @@
 package io.hotshard.engine;
 
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.statistics.HotPartition;
@@ -15,6 +16,8 @@ import java.util.Map;
  * @param replyCounts replies by function name, then by result status or error code
  * @param latencies by function name
  * @param hotPartitions the partitions with the most calls in the last second
+ * @param lineage the schemas that can have written the rows
+ * @param catalogStale whether the replica has an application that must not execute on the rows
  */
 public record EngineStatistics(
         int queuedCallCount,
@@ -34,4 +37,6 @@ public record EngineStatistics(
         long replyCount,
         Map<String, Map<String, Long>> replyCounts,
         Map<String, Latencies> latencies,
-        List<HotPartition> hotPartitions) {}
+        List<HotPartition> hotPartitions,
+        SchemaLineage lineage,
+        boolean catalogStale) {}

@@ -149,7 +149,15 @@ final class Leader {
         this.witnessCheck = histories.getWitnessCheck();
         this.clientPositions = histories.getClientPositionCheck();
         pipeline.setCommitListener(() -> queue.setPosition(histories.getCommittedPosition()));
-        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories, context.heap());
+        this.links = new ShardLinks(
+                shardId,
+                term,
+                directory,
+                context.network(),
+                pipeline,
+                histories,
+                metadata.getLineage(),
+                context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
         this.loans = new Loans(context, ownership, links, pipeline, metadata);
         this.moves = new Moves(new MoveContext(
@@ -166,19 +174,19 @@ final class Leader {
                 context.writeLimits(),
                 context.heap()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
-        this.linkUser = new LinkDispatcher(loans, moves, executor);
+        this.linkUser = new LinkDispatcher(loans, moves, executor, metadata.getLineage());
         applySuspension();
     }
 
     void updateCatalog(Catalog catalog) {
         catalogVersion = catalog.getVersion();
-        metadata.raiseCatalogVersion(catalogVersion);
+        metadata.updateCatalog(catalog);
         executor.updateCatalog(catalog);
         histories.updateCatalog(catalog);
     }
 
     boolean isCatalogStale() {
-        return catalogVersion < metadata.getCatalogVersion();
+        return metadata.isCatalogStale(catalogVersion);
     }
 
     void updateDirectory(Directory directory) {

@@ -1,6 +1,8 @@
 package io.hotshard.engine;
 
+import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.execution.Executor;
+import io.hotshard.engine.link.LineageMessage;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.LinkWait;
@@ -11,7 +13,7 @@ import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.engine.move.Moves;
 
 /** Shares a leader's links between loans and range moves. */
-record LinkDispatcher(Loans loans, Moves moves, Executor executor) implements LinkUser {
+record LinkDispatcher(Loans loans, Moves moves, Executor executor, ShardLineage lineage) implements LinkUser {
     @Override
     public long prefetchMessage(ShardLink link, LinkMessage message) {
         return message instanceof LoanMessage loanMessage ? loans.prefetchMessage(link, loanMessage) : 0;
@@ -21,6 +23,10 @@ record LinkDispatcher(Loans loans, Moves moves, Executor executor) implements Li
     public boolean tryHandleMessage(ShardLink link, LinkMessage message, long nowNs) {
         if (message instanceof LoanMessage loanMessage) {
             return loans.tryHandleMessage(link, loanMessage);
+        }
+        if (message instanceof LineageMessage lineageMessage) {
+            // Between diverged shards, this blocks the stream until a deploy has compared their schemas.
+            return lineage.tryMergePeerLineage(lineageMessage.lineage());
         }
         executor.flushWrites();
         moves.handleMessage(link, (MoveMessage) message, nowNs);

@@ -1,6 +1,7 @@
 package io.hotshard.engine;
 
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.link.LineageMessage;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.loan.LoanMessage;
@@ -25,7 +26,9 @@ public record LinkFrame(LinkHeader header, List<LinkMessage> messages, int heapB
             messages.add(
                     type < LinkMessage.FIRST_MOVE_TYPE
                             ? LoanMessage.decode(type, reader)
-                            : MoveMessage.decode(type, reader));
+                            : type == LineageMessage.TYPE
+                                    ? LineageMessage.decodeBody(reader)
+                                    : MoveMessage.decode(type, reader));
             heapBytes += messages.getLast().getDecodingOverheadBytes();
         }
         return new LinkFrame(header, messages, Math.clamp(heapBytes, 0, Integer.MAX_VALUE));

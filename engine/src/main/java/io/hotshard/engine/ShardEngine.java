@@ -7,9 +7,11 @@ import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.admission.HeldProbes;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.PipelineStatistics;
+import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
 import io.hotshard.engine.batch.SystemSchema;
@@ -238,9 +240,9 @@ public final class ShardEngine implements StateMachine {
         replica.startRecoveryEpoch(leader == null ? 0 : leader.getHistories().findHighestLostTerm());
     }
 
-    /** Ignores a catalog that is not newer than the current one. */
+    /** Ignores a catalog that does not supersede the current one. */
     public void updateCatalog(Catalog newCatalog) {
-        if (newCatalog.getVersion() > catalog.getVersion()) {
+        if (newCatalog.supersedesCatalog(catalog)) {
             catalog = newCatalog;
             if (leader != null) {
                 leader.updateCatalog(newCatalog);
@@ -248,11 +250,19 @@ public final class ShardEngine implements StateMachine {
         }
     }
 
-    /** Returns whether the shard has executed a newer version of the application than this replica has. */
+    /** Returns whether this replica's application is older than the shard's rows, or unchecked against their schemas. */
     public boolean isCatalogStale() {
         return !context.store().isLoadingRows()
-                && catalog.getVersion()
-                        < ShardMetadata.readCatalogVersion(context.store().getRows(), scratch);
+                && (catalog.getVersion()
+                                < ShardMetadata.readCatalogVersion(
+                                        context.store().getRows(), scratch)
+                        || !readLineage().admitsCatalog(catalog.getLineage()));
+    }
+
+    private SchemaLineage readLineage() {
+        return context.store().isLoadingRows()
+                ? SchemaLineage.EMPTY
+                : ShardLineage.readValue(context.store().getRows());
     }
 
     public void stallExecutor(long durationMs) {
@@ -351,7 +361,9 @@ public final class ShardEngine implements StateMachine {
                 pipelineStatistics.countReplies(),
                 callStatistics.getReplyCounts(),
                 callStatistics.getLatencies(),
-                callStatistics.getHotPartitions());
+                callStatistics.getHotPartitions(),
+                readLineage(),
+                catalog.getVersion() >= 0 && isCatalogStale());
     }
 
     /**

@@ -613,6 +613,16 @@ public final class RaftReplica implements Replica {
                         getCommitIndex(),
                         role instanceof Leader leader ? leader.getReplicators().listLearnerNodeIds() : List.of()),
                 role instanceof Candidate candidate ? candidate.listOutdatedNodeIds() : List.of(),
-                peerValidator.listConflictingNodeIds());
+                peerValidator.listConflictingNodeIds(),
+                findFullRestartId());
+    }
+
+    /** The timeline that starts with the log's first entry is the shard's creation. */
+    private long findFullRestartId() {
+        return context.membership.getConfiguration().registry().timelines().reversed().stream()
+                .filter(timeline -> timeline.needsAllVoters() && timeline.startIndex() > 1)
+                .mapToLong(Timeline::id)
+                .findFirst()
+                .orElse(0);
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
  *     empty unless the replica is a candidate
  * @param conflictingNodeIds the nodes that have recently shown another committed history than this replica's
+ * @param fullRestartId changes whenever the shard resumes from restarted voters alone, which can all be copies; 0 at first
  */
 public record ReplicaStatus(
         Role role,
@@ -30,7 +31,8 @@ public record ReplicaStatus(
         List<FollowerStatus> followers,
         MembershipStatus membership,
         List<Integer> outdatedNodeIds,
-        List<Integer> conflictingNodeIds) {
+        List<Integer> conflictingNodeIds,
+        long fullRestartId) {
     public enum Role {
         /** Started with an empty or damaged directory, or without its checkpoint, and cannot stand until it has caught up. */
         REJOINING,

@@ -71,7 +71,7 @@ final class AccessTest {
                     createCall(
                             DirectoryShard.SHARD_ID,
                             DirectoryShard.STORE_CHANGE,
-                            new DirectoryShard.Change(-1, delta, 0)),
+                            new DirectoryShard.Change(-1, delta, 0, 0)),
                     createExport(DirectoryShard.SHARD_ID, 1))) {
                 assertEquals(ErrorCode.PERMISSION_DENIED, sendFrame(token, frame));
             }

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
 import io.hotshard.cluster.deployment.ApplicationHistory;
@@ -113,13 +114,22 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     }
 
     @Override
-    public void runDeployment(Deployment deployment, Runnable onRunning) {
+    public void runDeployment(Deployment deployment, Runnable onRunning) throws IOException {
         for (Release release : List.of(deployment.frontEnds(), deployment.engines())) {
             deploys.getChecker()
                     .checkRunningJar(node, release.version(), Objects.requireNonNull(loadedJars.get(release)));
         }
+        Release engines = deployment.engines();
+        ApplicationHistory history = loadRelease(engines);
+        Catalog catalog = deploys.getCatalog(engines.version());
         process.getRuntime()
-                .updateCatalog(deploys.getCatalog(deployment.engines().version()), onRunning);
+                .updateCatalog(
+                        catalog.withRelease(
+                                engines.applicationId(),
+                                history.computeLineage(engines.version()),
+                                history.schemas(),
+                                catalog.getLegacyResults()),
+                        onRunning);
     }
 
     @Override

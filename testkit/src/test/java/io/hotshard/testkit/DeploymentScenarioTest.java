@@ -157,18 +157,15 @@ final class DeploymentScenarioTest {
     @Test
     void runsNoJarThatConflictsWithLostDeploy() throws IOException {
         loseDeploy();
-        deploys.getChecker().markRestoredNodes(nodeId -> nodeId != intactNodeId);
         deploys.deployJar(getNode(0), CONFLICTING_JAR, deploys::uploadPart);
         cluster.runFor(TIMEOUT_MS);
+        assertEquals(SimulatedJar.INITIAL, deploys.getRunningJar());
 
-        for (int startCount = 0; startCount < 2; startCount++) {
-            getNode(intactNodeId).startProcess();
-            cluster.runFor(TIMEOUT_MS);
+        getNode(intactNodeId).startProcess();
+        cluster.runFor(TIMEOUT_MS);
+        deploys.waitUntilDeployed();
 
-            assertEquals(CONFLICTING_JAR, deploys.getRunningJar());
-            assertEquals(NO_VERSION, getVersion(intactNodeId));
-            getNode(intactNodeId).crashProcess(false);
-        }
+        assertEquals(SECOND_JAR, deploys.getRunningJar());
     }
 
     @Test

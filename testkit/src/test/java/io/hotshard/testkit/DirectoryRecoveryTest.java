@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The directory loses versions that only the caches of stopped nodes have. */
 final class DirectoryRecoveryTest {
@@ -118,9 +118,6 @@ final class DirectoryRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the directory has no witnesses, so it takes a restore for a power loss",
-            withExceptions = AssertionFailedError.class)
     void stagesNoReleaseAfterRestoreOfAllVotersUntilAllNodesHaveReported() throws IOException {
         addReservedNodes();
         assertEquals("", storeDeployment(loseDeployInRestore(createRelease(1, new SimulatedJar("a", 0)))));
@@ -129,9 +126,36 @@ final class DirectoryRecoveryTest {
     }
 
     @Test
-    void ignoresLostDeployOfRemovedNodes() throws IOException {
+    void stagesKnownSchemaAfterRestartWhileNodesAreDown() throws IOException {
         addReservedNodes();
-        Deployment initial = loseDeployInRecovery(createRelease(1, new SimulatedJar("a", 0)));
+        assertEquals("", storeDeployment(loseDeployInRestore(createRelease(1, new SimulatedJar("a", 0)))));
+
+        assertEquals("", storeDeployment(getDeployment().stageRelease(createRelease(1, new SimulatedJar("", 1)))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stagesNewSchemaAfterCrashOfController(boolean followsPowerLoss) throws IOException {
+        assertEquals("", storeDeployment(Deployment.createRunning(1, createRelease(0, SimulatedJar.INITIAL), null)));
+        if (followsPowerLoss) {
+            test.cluster.restartAfterPowerLoss();
+            test.cluster.runFor(10_000);
+        }
+        ReplicaHost leader = test.cluster.getShard(DirectoryShard.SHARD_ID).findLeader();
+        assertEquals(followsPowerLoss, leader.findStatus().replica().fullRestartId() != 0);
+        leader.getNode().crashProcess(false);
+        test.cluster.runFor(5000);
+
+        assertEquals("", storeDeployment(getDeployment().stageRelease(createRelease(1, new SimulatedJar("a", 0)))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresLostDeployOfRemovedNodes(boolean isRecovered) throws IOException {
+        addReservedNodes();
+        Release lostRelease = createRelease(1, new SimulatedJar("a", 0));
+        Deployment initial = isRecovered ? loseDeployInRecovery(lostRelease) : loseDeployInRestore(lostRelease);
+        assertEquals("", storeDeployment(initial));
         for (int nodeId : ADDED_NODE_IDS) {
             assertEquals("", test.runCommand(new Command.RemoveNode(nodeId)));
             test.waitUntil(() -> test.getState().findNode(nodeId).isRemoved());
@@ -182,8 +206,12 @@ final class DirectoryRecoveryTest {
     }
 
     private static Release createRelease(long version, SimulatedJar jar) throws IOException {
-        return ApplicationHistory.EMPTY.createRelease(
-                version, jar.describeApplication(_ -> {}), Release.Origin.COMMAND, _ -> {});
+        return new ApplicationHistory(
+                        List.of(SimulatedJar.INITIAL
+                                .describeApplication(_ -> {})
+                                .schema()),
+                        List.of())
+                .createRelease(version, jar.describeApplication(_ -> {}), Release.Origin.COMMAND, _ -> {});
     }
 
     private String storeDeployment(Deployment deployment) {

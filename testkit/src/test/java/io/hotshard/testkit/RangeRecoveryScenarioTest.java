@@ -436,7 +436,8 @@ final class RangeRecoveryScenarioTest {
                         report.bounds(),
                         report.lastId(),
                         report.idOriginMs(),
-                        report.catalogVersion())
+                        report.catalogVersion(),
+                        report.lineage())
                 .encode(writer);
         return writer.toByteArray();
     }

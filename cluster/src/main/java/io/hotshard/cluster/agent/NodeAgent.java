@@ -392,6 +392,11 @@ public final class NodeAgent {
         }
 
         @Override
+        public long getDirectoryRestartId() {
+            return reports.getDirectoryRestartId();
+        }
+
+        @Override
         public void applyStoredState(ClusterState storedState) {
             if (!tryApplyUpdate(nodeId, Update.createUpdate(storedState, state.getVersion()))) {
                 replaceState(nodeId, storedState);

@@ -36,6 +36,7 @@ final class ReportBuilder {
     private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
     private NodeReport report;
     private int busyPercent;
+    private long directoryRestartId;
     /** Until the first measurement, the disk must not count as full. */
     private long usableDiskBytes = Long.MAX_VALUE;
 
@@ -58,6 +59,9 @@ final class ReportBuilder {
         Sample previous = samplesByShardId.remove(status.shardId());
         if (status.ranges() == null) {
             return;
+        }
+        if (status.shardId() == DirectoryShard.SHARD_ID) {
+            directoryRestartId = status.replica().fullRestartId();
         }
         List<ShardRange> ranges = status.shardId() == DirectoryShard.SHARD_ID
                 ? List.of()
@@ -90,6 +94,11 @@ final class ReportBuilder {
     /** Returns the term of a shard that this node leads. */
     long getLeaderTerm(int shardId) {
         return Objects.requireNonNull(samplesByShardId.get(shardId)).report().term();
+    }
+
+    /** Requires that this node leads the directory shard. */
+    long getDirectoryRestartId() {
+        return directoryRestartId;
     }
 
     NodeReport buildReport(List<Integer> shardIds, long nowMs) {

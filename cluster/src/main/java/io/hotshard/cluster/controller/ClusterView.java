@@ -39,6 +39,7 @@ public final class ClusterView {
     private Summary summary = new Summary(List.of(), 0, List.of());
     private boolean rerouting;
     private boolean recovering;
+    private boolean possiblyRestored;
     private long liveSetChangeTimeMs;
     private long nowMs;
 
@@ -126,6 +127,15 @@ public final class ClusterView {
 
     void setRecovering(boolean value) {
         recovering = value;
+    }
+
+    /** Returns whether all voters of the directory have restarted, and some node's cache has not been read since. */
+    boolean isPossiblyRestored() {
+        return possiblyRestored;
+    }
+
+    void setPossiblyRestored(boolean value) {
+        possiblyRestored = value;
     }
 
     /** Includes leaving nodes, whose replicas can still return with the effects of lost records. */

@@ -1,6 +1,7 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -22,6 +23,12 @@ final class Commands {
 
     /** Adds the changes of command to plan, or throws IllegalArgumentException and adds none. */
     static void applyCommand(Command command, ClusterView view, Plan plan) {
+        if (awaitsRestartCheck(command, view, plan)) {
+            throw new IllegalArgumentException(
+                    "all voters of the directory have restarted, and nodes "
+                            + view.findUnresponsiveNodeIds(plan.getState())
+                            + " can know a deploy that it has lost; start, replace or remove them before you change the schema");
+        }
         switch (command) {
             case Command.AddNode(NodeRecord node) -> addNode(plan, node);
             case Command.RemoveNode(int nodeId) -> removeNode(plan, nodeId);
@@ -30,6 +37,25 @@ final class Commands {
             case Command.PutSetting setting -> putSetting(view, plan, setting);
             case Command.AddShard shard -> addShard(view, plan, shard);
         }
+    }
+
+    /**
+     * Returns whether command deploys a new schema, which could conflict with one that only a node's cache names. A
+     * configured application is exempt, because its node runs nothing while it waits. The shards check that one themselves.
+     */
+    static boolean awaitsRestartCheck(Command command, ClusterView view, Plan plan) {
+        if (!view.isPossiblyRestored()
+                || !(command instanceof Command.PutSetting setting)
+                || !setting.name().equals(Deployment.SETTING_NAME)) {
+            return false;
+        }
+        Deployment current = Deployment.findInState(plan.getState());
+        Deployment next = Deployment.tryDecodeJson(setting.value());
+        return current != null
+                && next != null
+                && !next.staged().equals(current.staged())
+                && next.staged().origin() == Release.Origin.COMMAND
+                && next.staged().schemaIndex() >= current.engines().schemaCount();
     }
 
     private static void addNode(Plan plan, NodeRecord node) {

@@ -3,10 +3,12 @@ package io.hotshard.cluster.controller;
 import io.hotshard.api.Empty;
 import io.hotshard.api.RequestId;
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.DirectoryShard.Change;
 import io.hotshard.cluster.directory.DirectoryShard.Snapshot;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.cluster.directory.Versions;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
@@ -38,6 +40,9 @@ public final class Controller {
         /** Returns the term in which the node leads the directory shard. */
         long getDirectoryTerm();
 
+        /** Returns the fullRestartId of the directory shard. */
+        long getDirectoryRestartId();
+
         /** Advances the node's state to one that the directory shard has stored. */
         void applyStoredState(ClusterState storedState);
 
@@ -67,6 +72,7 @@ public final class Controller {
     private @Nullable ClusterState storedState;
 
     private long storedRecoveryEpoch;
+    private long storedRestartId;
 
     /** Whether this controller issued the stored version; see {@link Versions}. */
     private boolean epochStarted;
@@ -170,7 +176,11 @@ public final class Controller {
             // A forced recovery can lose versions that the nodes have. If a successor stored them, this is rejected.
             epochStarted = false;
             StateDelta delta = cachedState.createDelta(ClusterState.INITIAL_VERSION);
-            storeChange(new Change(state.getVersion(), delta, storedRecoveryEpoch), cachedState, List.of(), nowMs);
+            storeChange(
+                    new Change(state.getVersion(), delta, storedRecoveryEpoch, storedRestartId),
+                    cachedState,
+                    List.of(),
+                    nowMs);
         } else if (nowMs >= firstPlanTimeMs) {
             planNextVersion(state, nowMs);
         }
@@ -179,12 +189,13 @@ public final class Controller {
     private void loadSnapshot(Snapshot snapshot, long requestTimeMs) {
         epochStarted = false;
         shardTimeOffsetMs = snapshot.timeMs() - requestTimeMs;
-        setStoredState(initialState.applyDelta(snapshot.changes()), snapshot.recoveryEpoch());
+        setStoredState(initialState.applyDelta(snapshot.changes()), snapshot.recoveryEpoch(), snapshot.restartId());
     }
 
-    private void setStoredState(ClusterState state, long recoveryEpoch) {
+    private void setStoredState(ClusterState state, long recoveryEpoch, long restartId) {
         storedState = state;
         storedRecoveryEpoch = recoveryEpoch;
+        storedRestartId = restartId;
         host.applyStoredState(state);
     }
 
@@ -205,6 +216,8 @@ public final class Controller {
         restoreLostRecords(plan);
         long recoveryEpoch = Terms.getRecoveryEpoch(host.getDirectoryTerm());
         view.setRecovering(recoveryEpoch != storedRecoveryEpoch && !tryFinishRecovery(plan));
+        long restartId = host.getDirectoryRestartId();
+        view.setPossiblyRestored(restartId != storedRestartId && !tryFinishRestart(plan));
         List<PendingCommand> acceptedCommands = applyNextCommand(plan);
         policies.forEach(policy -> policy.planChanges(view, plan));
         boolean changed = plan.getState().getVersion() > state.getVersion();
@@ -212,7 +225,10 @@ public final class Controller {
         if (changed || !acceptedCommands.isEmpty()) {
             epochStarted |= changed;
             Change change = new Change(
-                    state.getVersion(), plan.createDelta(), view.isRecovering() ? storedRecoveryEpoch : recoveryEpoch);
+                    state.getVersion(),
+                    plan.createDelta(),
+                    view.isRecovering() ? storedRecoveryEpoch : recoveryEpoch,
+                    view.isPossiblyRestored() ? storedRestartId : restartId);
             storeChange(change, plan.getState(), acceptedCommands, nowMs);
         }
     }
@@ -221,10 +237,25 @@ public final class Controller {
      * Returns whether all nodes have accepted a version of this controller, which each does only if that lacks
      * none of its cached records.
      */
+    private boolean areCachesMerged(ClusterState state) {
+        return epochStarted && view.findUnresponsiveNodeIds(state).isEmpty() && view.isVersionKnown(state.getVersion());
+    }
+
+    /** A restart of all voters looks like their restore from copies, which can have lost a deploy. */
+    private boolean tryFinishRestart(Plan plan) {
+        ClusterState state = plan.getState();
+        boolean finished = areCachesMerged(state);
+        if (finished && state.findSetting(Deployment.SETTING_NAME) != null) {
+            plan.advanceVersion();
+            if (state.getNodes().stream().anyMatch(NodeRecord::isRemoved)) {
+                DeploymentPolicy.supersedeLostRevisions(plan);
+            }
+        }
+        return finished;
+    }
+
     private boolean tryFinishRecovery(Plan plan) {
-        boolean finished = epochStarted
-                && view.findUnresponsiveNodeIds(plan.getState()).isEmpty()
-                && view.isVersionKnown(plan.getState().getVersion());
+        boolean finished = areCachesMerged(plan.getState());
         if (finished) {
             plan.advanceVersion();
             DeploymentPolicy.supersedeLostRevisions(plan);
@@ -246,7 +277,9 @@ public final class Controller {
     /** One command per version keeps a change within the size limit of a call. */
     private List<PendingCommand> applyNextCommand(Plan plan) {
         // The end of a recovery is imminent if no node is unresponsive, so a command waits and is not refused.
-        boolean deferred = view.isRecovering()
+        PendingCommand next = pendingCommands.peek();
+        boolean deferred = next != null
+                && (view.isRecovering() || Commands.awaitsRestartCheck(next.command(), view, plan))
                 && view.findUnresponsiveNodeIds(plan.getState()).isEmpty();
         PendingCommand pending = deferred ? null : pendingCommands.poll();
         if (pending == null) {
@@ -266,7 +299,7 @@ public final class Controller {
         directory.startCall(DirectoryShard.STORE_CHANGE, change, createRequestId(nowMs), nowMs, _ -> {
             StateDelta delta = change.delta();
             LOGGER.info("Stored directory version={}: {} {}", delta.version(), delta.nodes(), delta.shards());
-            setStoredState(newState, change.recoveryEpoch());
+            setStoredState(newState, change.recoveryEpoch(), change.restartId());
             commands.forEach(command -> sendReply(command, delta.version(), null));
         });
     }

@@ -2,6 +2,7 @@ package io.hotshard.cluster.deployment;
 
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.SchemaComparison;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.cluster.deployment.Release.Origin;
 import java.io.IOException;
 import java.util.List;
@@ -45,7 +46,8 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
                 application.jar(),
                 origin,
                 Documents.writeBlob(next, writer),
-                next.schemas.indexOf(application.schema()));
+                next.schemas.indexOf(application.schema()),
+                next.schemas.size());
     }
 
     ApplicationHistory addConfiguredIds(List<String> applicationIds) {
@@ -65,14 +67,46 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
                 maxFirstVersion);
     }
 
-    /** Like {@link #describeProblems}, for the schemas of activatedHistory that this history lacks. */
-    String describeConflicts(ApplicationHistory activatedHistory, Schema candidate) {
-        List<Schema> lostSchemas = mergeSchemas(activatedHistory).schemas.stream()
-                .filter(schema -> !schemas.contains(schema))
-                .toList();
-        return lostSchemas.isEmpty()
-                ? ""
-                : new ApplicationHistory(lostSchemas, List.of()).describeProblems(candidate, candidate, true);
+    /** Returns the lineage of the release that has this history and version. */
+    public SchemaLineage computeLineage(long version) {
+        return new SchemaLineage(
+                firstVersion,
+                version,
+                schemas.stream().map(Documents::computeStableDigest).toList());
+    }
+
+    /**
+     * Adds the schemas of shardLineage that the directory has lost, as far as activatedHistories or candidate have them.
+     * Throws if some remain unknown and candidate is none of them, since no shard that has them would run it.
+     */
+    public ApplicationHistory addLostSchemas(
+            SchemaLineage shardLineage, List<ApplicationHistory> activatedHistories, Schema candidate)
+            throws IOException {
+        List<Schema> knownSchemas = appendAbsent(
+                schemas,
+                activatedHistories.stream()
+                        .flatMap(history -> history.schemas.stream())
+                        .filter(schema -> isInLineage(schema, shardLineage))
+                        .toList());
+        boolean isCandidateLost = !knownSchemas.contains(candidate) && isInLineage(candidate, shardLineage);
+        ApplicationHistory history = new ApplicationHistory(
+                isCandidateLost ? appendAbsent(knownSchemas, List.of(candidate)) : knownSchemas,
+                configuredIds,
+                Math.max(firstVersion, shardLineage.firstVersion()));
+        if (!isCandidateLost && !history.includesSchemasOf(shardLineage)) {
+            throw new IOException(
+                    "shards have rows of a deploy that the directory has lost, and no node that answered has its"
+                            + " schema; start the other nodes, or deploy that deploy's jar first");
+        }
+        return history;
+    }
+
+    public boolean includesSchemasOf(SchemaLineage shardLineage) {
+        return computeLineage(0).includesSchemasOf(shardLineage);
+    }
+
+    private static boolean isInLineage(Schema schema, SchemaLineage lineage) {
+        return lineage.schemaDigests().contains(Documents.computeStableDigest(schema));
     }
 
     /**

@@ -68,8 +68,13 @@ public record Deployment(
     /** Returns null unless state has a valid setting of the current format. The nodes report an invalid one. */
     public static @Nullable Deployment findInState(ClusterState state) {
         SettingRecord setting = state.findSetting(SETTING_NAME);
+        return setting == null ? null : tryDecodeJson(setting.value());
+    }
+
+    /** Returns null unless json is valid and has the current format. */
+    public static @Nullable Deployment tryDecodeJson(byte[] json) {
         try {
-            return setting == null ? null : decodeJson(setting.value());
+            return decodeJson(json);
         } catch (IOException | UnsupportedFormatException _) {
             return null;
         }
@@ -109,7 +114,7 @@ public record Deployment(
     }
 
     public Deployment stageRelease(Release release, @Nullable Blob newLegacyVersions) {
-        if (release.version() != getNextVersion()) {
+        if (release.version() < getNextVersion()) {
             throw new IllegalStateException("version=" + release.version() + " does not follow staged=" + staged);
         }
         List<String> newStagedIds = release.origin() == Origin.CONFIGURATION

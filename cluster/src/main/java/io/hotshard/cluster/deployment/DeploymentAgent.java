@@ -39,7 +39,7 @@ public final class DeploymentAgent {
      *
      * @param deployment the newest that it knows
      * @param configuredId the ID of its last configured application that was staged or needed no proposal
-     * @param activatedHistory the schemas of all releases that it has run, which the directory can lose
+     * @param activatedHistory the schemas of all releases that it has run, from which a deploy rebuilds a lost history
      */
     public record DurableState(
             @Nullable Deployment deployment, @Nullable String configuredId, ApplicationHistory activatedHistory) {
@@ -48,14 +48,6 @@ public final class DeploymentAgent {
         /** A state file can lack activatedHistory. */
         public DurableState {
             activatedHistory = Objects.requireNonNullElse(activatedHistory, ApplicationHistory.EMPTY);
-        }
-    }
-
-    private static final class LostDeployConflictException extends IOException {
-        LostDeployConflictException(Release release, String problems) {
-            super("version=" + release.version() + " is incompatible with a deploy that this node has run and the"
-                    + " directory has lost; deploy a jar that is compatible with both, or discard this node's data:"
-                    + problems);
         }
     }
 
@@ -215,16 +207,10 @@ public final class DeploymentAgent {
             if (state == State.FOLLOWING) {
                 runDeployment(current, onApplied);
             }
-        } catch (LostDeployConflictException e) {
-            if (runningDeployment != null) {
-                host.reportOutdatedApplication();
-                runningDeployment = null;
-            }
-            throw e;
         } finally {
             if (runningDeployment == null) {
                 onApplied.run();
-            } else if (runningDeployment.engines().version() < current.engines().version()) {
+            } else if (!runningDeployment.engines().equals(current.engines())) {
                 host.reportOutdatedApplication();
                 onApplied.run();
             }
@@ -235,10 +221,7 @@ public final class DeploymentAgent {
     }
 
     private void runDeployment(Deployment next, Runnable onRunning) throws IOException {
-        ApplicationHistory history = loadRelease(next.engines());
-        if (runningDeployment != null && !next.engines().canFollow(runningDeployment.engines())) {
-            throw new IllegalStateException(next + " does not follow the running " + runningDeployment);
-        }
+        ApplicationHistory history = host.loadRelease(next.engines());
         host.loadRelease(next.frontEnds());
         activatedHistory = activatedHistory.mergeSchemas(history);
         storeState(next);
@@ -246,20 +229,9 @@ public final class DeploymentAgent {
         runningDeployment = next;
     }
 
-    /** Returns the history of release. Whatever the directory has lost, no release may conflict with one that ran here. */
-    private ApplicationHistory loadRelease(Release release) throws IOException {
-        ApplicationHistory history = host.loadRelease(release);
-        String conflicts =
-                history.describeConflicts(activatedHistory, history.schemas().get(release.schemaIndex()));
-        if (!conflicts.isEmpty()) {
-            throw new LostDeployConflictException(release, conflicts);
-        }
-        return history;
-    }
-
     private @Nullable IOException tryLoadRelease(Release release) {
         try {
-            loadRelease(release);
+            host.loadRelease(release);
             return null;
         } catch (IOException e) {
             return e;

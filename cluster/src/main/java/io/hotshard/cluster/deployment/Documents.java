@@ -1,6 +1,7 @@
 package io.hotshard.cluster.deployment;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 
 /** Converts between records and the JSON of their components. */
 public final class Documents {
@@ -17,11 +19,24 @@ public final class Documents {
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .build();
 
+    private static final ObjectMapper DIGEST_MAPPER =
+            MAPPER.copy().setDefaultPropertyInclusion(JsonInclude.Include.NON_DEFAULT);
+
     private Documents() {}
 
     public static byte[] encodeJson(Record document) {
+        return encodeJson(MAPPER, document);
+    }
+
+    /** Shards store this digest. It omits components with default values, so that a later release can add some. */
+    static long computeStableDigest(Record document) {
+        return HexFormat.fromHexDigitsToLong(
+                Blob.computeDigest(encodeJson(DIGEST_MAPPER, document)), 0, 2 * Long.BYTES);
+    }
+
+    private static byte[] encodeJson(ObjectMapper mapper, Record document) {
         try {
-            return MAPPER.writeValueAsBytes(document);
+            return mapper.writeValueAsBytes(document);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

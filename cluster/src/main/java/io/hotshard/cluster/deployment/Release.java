@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param jar null for the bundled application
  * @param history the {@link ApplicationHistory} up to and including this release
  * @param schemaIndex the index of this release's schema in history
+ * @param schemaCount the number of schemas in history
  */
 public record Release(
-        long version, String applicationId, @Nullable Blob jar, Origin origin, Blob history, int schemaIndex) {
+        long version,
+        String applicationId,
+        @Nullable Blob jar,
+        Origin origin,
+        Blob history,
+        int schemaIndex,
+        int schemaCount) {
     public enum Origin {
         /** The application of init, a node's replaced jar, or the bundled application. */
         CONFIGURATION,
@@ -24,11 +31,6 @@ public record Release(
 
     public ApplicationHistory readHistory(Blob.PartReader reader) throws IOException {
         return Documents.readBlob(history, ApplicationHistory.class, reader);
-    }
-
-    /** A version number names one application, and never decreases. */
-    boolean canFollow(Release earlier) {
-        return version > earlier.version || (version == earlier.version && applicationId.equals(earlier.applicationId));
     }
 
     List<Blob> listBlobs() {

@@ -12,6 +12,7 @@ import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.directory.legacy.Format1State;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -24,11 +25,12 @@ public final class DirectoryShard implements Application {
      * The stored changes, and the shard's time, from which the controller derives request IDs and versions.
      *
      * @param recoveryEpoch the last recovery epoch of this shard in which the caches of all active nodes were merged
+     * @param restartId the last full restart of this shard after which they were merged
      */
-    public record Snapshot(StateDelta changes, long timeMs, long recoveryEpoch) {}
+    public record Snapshot(StateDelta changes, long timeMs, long recoveryEpoch, long restartId) {}
 
     /** Stores delta if the stored version is expectedVersion. A delta from the initial version replaces all records. */
-    public record Change(long expectedVersion, StateDelta delta, long recoveryEpoch) {}
+    public record Change(long expectedVersion, StateDelta delta, long recoveryEpoch, long restartId) {}
 
     /** Why a change was not stored. */
     public enum Rejection {
@@ -46,7 +48,7 @@ public final class DirectoryShard implements Application {
 
     record SettingRow(@PartitionId long partitionId, @Key int nameHash, SettingRecord setting) {}
 
-    record RecoveryRow(@PartitionId long partitionId, long recoveryEpoch) {}
+    record RecoveryRow(@PartitionId long partitionId, long recoveryEpoch, long restartId) {}
 
     private static final long PARTITION_ID = 0;
     private static final PartitionKind KIND = PartitionKind.define("directory");
@@ -92,8 +94,9 @@ public final class DirectoryShard implements Application {
                                 readRecords(context, SHARDS, ShardRow::shard).stream())
                         .toList(),
                 readRecords(context, SETTINGS, SettingRow::setting));
-        RecoveryRow recovery = context.get(RECOVERY, PARTITION_ID);
-        return Result.ok(new Snapshot(changes, context.getTimeMs(), recovery == null ? 0 : recovery.recoveryEpoch()));
+        RecoveryRow recovery =
+                Objects.requireNonNullElse(context.get(RECOVERY, PARTITION_ID), new RecoveryRow(PARTITION_ID, 0, 0));
+        return Result.ok(new Snapshot(changes, context.getTimeMs(), recovery.recoveryEpoch(), recovery.restartId()));
     }
 
     private static Result<Empty> storeChange(TransactionContext context, Change change) {
@@ -102,7 +105,7 @@ public final class DirectoryShard implements Application {
         }
         StateDelta delta = change.delta();
         context.put(VERSION, new VersionRow(PARTITION_ID, delta.version()));
-        context.put(RECOVERY, new RecoveryRow(PARTITION_ID, change.recoveryEpoch()));
+        context.put(RECOVERY, new RecoveryRow(PARTITION_ID, change.recoveryEpoch(), change.restartId()));
         if (delta.baseVersion() == ClusterState.INITIAL_VERSION) {
             readRecords(context, NODES, NodeRow::nodeId).forEach(key -> context.delete(NODES, PARTITION_ID, key));
             readRecords(context, FORMAT_1_SHARDS, Format1ShardRow::shardId)

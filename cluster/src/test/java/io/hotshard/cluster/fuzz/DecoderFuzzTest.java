@@ -10,11 +10,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.history.HistoryHeader;
+import io.hotshard.engine.link.LineageMessage;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.StreamHeader;
@@ -68,7 +70,20 @@ final class DecoderFuzzTest {
                 new MoveMessage.Begin(1, RANGE, false),
                 new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
                 new MoveMessage.ClaimReport(
-                        1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, List.of(9L), 5, bounds, 7, 8, 1),
+                        1,
+                        true,
+                        false,
+                        List.of(new Claim(RANGE, 2)),
+                        3,
+                        4,
+                        List.of(9L),
+                        5,
+                        bounds,
+                        7,
+                        8,
+                        1,
+                        SchemaLineage.EMPTY),
+                new LineageMessage(new SchemaLineage(1, 2, List.of(3L, 4L))),
                 new MoveMessage.ImageRequest(1, 2, RANGE, 3),
                 new MoveMessage.ImageChunk(1, 2, MoveMessage.ImageChunk.Kind.LAST, createBatch()),
                 new MoveMessage.Progress(1, 2),

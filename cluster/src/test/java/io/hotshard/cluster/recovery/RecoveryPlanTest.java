@@ -115,6 +115,7 @@ final class RecoveryPlanTest {
                 List.of(),
                 membership,
                 List.of(),
-                List.of());
+                List.of(),
+                0);
     }
 }

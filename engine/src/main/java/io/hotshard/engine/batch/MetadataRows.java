@@ -14,6 +14,7 @@ final class MetadataRows {
     static final long EXPIRY_KEY = 3;
     static final long SCHEMA_3_BOUNDS_KEY = 4;
     static final long INHERITED_BOUNDS_KEY = 5;
+    static final long LINEAGE_KEY = 6;
 
     private MetadataRows() {}
 

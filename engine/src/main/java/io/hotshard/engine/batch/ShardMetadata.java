@@ -1,5 +1,6 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.ShardRange;
@@ -30,6 +31,7 @@ public final class ShardMetadata {
     private final RequestExpiry expiry;
     private final InheritedBounds inheritedBounds;
     private final IdCounter ids;
+    private final ShardLineage lineage;
     private long catalogVersion;
     private long loggedTimeMs;
     private long loggedFloorMs;
@@ -54,6 +56,7 @@ public final class ShardMetadata {
         expiry = new RequestExpiry(rows, results, time, loggedFloorMs, isNewShard, clusterCreationTimeMs, retentionMs);
         inheritedBounds = new InheritedBounds(rows, time, expiry);
         ids = new IdCounter(rows, stored);
+        lineage = new ShardLineage(rows);
     }
 
     /** Returns the expiry floor in rows, or Long.MIN_VALUE before the first batch. */
@@ -104,6 +107,24 @@ public final class ShardMetadata {
 
     public long getCatalogVersion() {
         return catalogVersion;
+    }
+
+    public ShardLineage getLineage() {
+        return lineage;
+    }
+
+    /** Records the leader's catalog, and logs its version and schemas unless it must not execute. */
+    public void updateCatalog(Catalog catalog) {
+        lineage.setCatalogLineage(catalog.getLineage());
+        if (!isCatalogStale(catalog.getVersion())) {
+            raiseCatalogVersion(catalog.getVersion());
+            lineage.mergeLineage(catalog.getLineage());
+        }
+    }
+
+    /** Returns whether the leader's catalog, which has version, is older than the rows or unchecked against their schemas. */
+    public boolean isCatalogStale(long version) {
+        return version < catalogVersion || !lineage.isCatalogAdmitted();
     }
 
     /** Logs a new version with the open batch, so that no later leader executes an older one. */
@@ -330,13 +351,14 @@ public final class ShardMetadata {
     }
 
     boolean needsLogging() {
-        return loggingRequired;
+        return loggingRequired || lineage.hasChanges();
     }
 
     void writeRow(EffectWriter effects) {
         expiry.writeChanges(effects);
         inheritedBounds.writeChanges(effects);
         ids.writeChanges(effects);
+        lineage.writeChanges(effects);
         loggedTimeMs = time.getTimeMs();
         loggedFloorMs = expiry.getFloorMs();
         loggingRequired = false;

@@ -1,6 +1,7 @@
 package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -35,6 +36,7 @@ public final class ShardLink {
     /** Whether the next flush must send a header, even if the unsent segments have to wait. */
     private boolean isAnswerDue;
 
+    private SchemaLineage announcedLineage = SchemaLineage.EMPTY;
     private int leaderNodeId;
     private long term = StreamHeader.UNKNOWN_TERM;
     private long deferredSinceNs = NOT_DEFERRED;
@@ -89,10 +91,26 @@ public final class ShardLink {
             appendLazyMessage(lazyMessage);
             return;
         }
+        announceLineage();
+        encodeMessage(message);
+        flushIfFull();
+    }
+
+    private void encodeMessage(LinkMessage message) {
         int offset = openSegment.copiedBytes.getLength();
         message.encode(openSegment.copiedBytes);
         flowControl.copyAccount.addBytes(openSegment.copiedBytes.getLength() - offset);
-        flushIfFull();
+    }
+
+    /** Precedes each message, so that a stream has each lineage once, and an idle link sends nothing. */
+    @SuppressWarnings("ReferenceEquality")
+    private void announceLineage() {
+        if (announcedLineage != links.lineage.getValue()) {
+            announcedLineage = links.lineage.getValue();
+            if (!announcedLineage.hasOnlyInitialSchema()) {
+                encodeMessage(new LineageMessage(announcedLineage));
+            }
+        }
     }
 
     /** Returns the sequence of the segment that will have the next message. */
@@ -116,6 +134,7 @@ public final class ShardLink {
     /** Adds an encoded message to the stream without scheduling a frame for it. */
     void appendMessage(byte[] message, int offset, int length) {
         links.activateLink(this);
+        announceLineage();
         openSegment.copiedBytes.writeBytes(message, offset, length);
         flowControl.copyAccount.addBytes(length);
         flushIfFull();
@@ -123,6 +142,7 @@ public final class ShardLink {
 
     void appendLazyMessage(LazyMessage message) {
         links.activateLink(this);
+        announceLineage();
         openSegment.addLazyMessage(message);
         flushIfFull();
     }
@@ -165,6 +185,7 @@ public final class ShardLink {
             outgoing.markAllUnsent();
         } else if (previousTerm != senderTerm) {
             rebuildCount++;
+            announcedLineage = SchemaLineage.EMPTY;
             closeOpenSegment();
             outgoing.discardSegments();
             incoming.discardSegments();

@@ -2,6 +2,7 @@ package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.history.PeerHistory;
@@ -54,6 +55,8 @@ public final class ShardLinks {
     /** Shared, so that it stays in the processor's cache. */
     final ByteWriter headerScratch = new ByteWriter();
 
+    final ShardLineage lineage;
+
     private final int localShardId;
     private final long localTerm;
     private final Supplier<Directory> directory;
@@ -98,6 +101,7 @@ public final class ShardLinks {
             PeerNetwork network,
             CommitPipeline pipeline,
             Histories histories,
+            ShardLineage lineage,
             HeapAccounts heap) {
         this.localShardId = localShardId;
         this.localTerm = localTerm;
@@ -105,6 +109,7 @@ public final class ShardLinks {
         this.network = network;
         this.pipeline = pipeline;
         this.histories = histories;
+        this.lineage = lineage;
         this.flowControl = new FlowControl(heap);
         this.timeouts = new LinkTimeouts(() -> directory.get().getShardCount());
         this.historyProber =

@@ -92,7 +92,8 @@ final class ClaimExchange {
                 metadata.getTimeBounds(Ownership.ALL_HASHES),
                 metadata.getLastId(),
                 metadata.getIdOriginMs(),
-                metadata.getCatalogVersion());
+                metadata.getCatalogVersion(),
+                metadata.getLineage().getValue());
         context.links().broadcastAfterCommit(receiverShardId, report);
     }
 }

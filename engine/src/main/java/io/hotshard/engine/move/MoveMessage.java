@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.link.LinkMessage;
@@ -86,7 +87,8 @@ public sealed interface MoveMessage extends LinkMessage {
             TimeBounds bounds,
             long lastId,
             long idOriginMs,
-            long catalogVersion)
+            long catalogVersion,
+            SchemaLineage lineage)
             implements Broadcast {}
 
     /** A message's type is FIRST_MOVE_TYPE plus its index. */

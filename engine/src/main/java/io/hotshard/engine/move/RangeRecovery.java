@@ -101,6 +101,7 @@ final class RangeRecovery {
     private void inheritClaim(int senderShardId, ClaimReport report, Claim local, Claim claim) {
         metadata.inheritRange(claim.range(), report.bounds(), report.lastId(), report.idOriginMs());
         metadata.raiseCatalogVersion(report.catalogVersion());
+        metadata.getLineage().mergeLineage(report.lineage());
         ownership.addPartner(senderShardId);
         if (local.getShardId() == shardId && claim.generation() == Claim.MIGRATED_GENERATION) {
             // This shard made the claim itself at the upgrade, so it implies no lost arrival.

@@ -2,6 +2,7 @@ package io.hotshard.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
@@ -110,6 +111,14 @@ public final class AdminClient {
     /** Returns the newest cluster state that any responsive node has. */
     public ClusterState getClusterState() throws IOException {
         return surveyor.surveyResponsiveNodes().state();
+    }
+
+    /** Returns the schemas that can have written the rows of any replica whose node answers. */
+    public SchemaLineage fetchShardLineage() throws IOException {
+        return surveyor.surveyResponsiveNodes().reports().values().stream()
+                .flatMap(report -> report.shards().stream())
+                .map(shard -> shard.engine().lineage())
+                .reduce(SchemaLineage.EMPTY, SchemaLineage::mergeWith);
     }
 
     public @Nullable SettingRecord findSetting(String name) throws IOException {

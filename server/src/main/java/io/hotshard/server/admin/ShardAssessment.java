@@ -103,7 +103,22 @@ final class ShardAssessment {
             String problem = "being created; it holds no data, and is abandoned if it elects no leader";
             return new ShardSummary(shardId, Health.DEGRADED, null, 0, 0, 0, replicas, voterSets, List.of(), problem);
         }
-        return leader == null ? summarizeOutage() : summarizeServingShard(leader, wallTimeMs);
+        ShardSummary summary = leader == null ? summarizeOutage() : summarizeServingShard(leader, wallTimeMs);
+        return isCatalogStale()
+                ? summary.withProblem(
+                        Health.UNAVAILABLE,
+                        "its rows need a version of the application that its nodes lack;"
+                                + " if this lasts, the directory has lost a deploy, so run 'hotshard deploy'")
+                : summary;
+    }
+
+    /** Returns whether a majority of the replicas is open, and none of the open ones may execute its application. */
+    private boolean isCatalogStale() {
+        List<Integer> nodeIds = selectNodeIds(ReplicaSummary::hasOpenState);
+        return isMajority(nodeIds)
+                && nodeIds.stream()
+                        .flatMap(nodeId -> findReplicaReport(nodeId).stream())
+                        .allMatch(status -> status.engine().catalogStale());
     }
 
     Stream<HotPartitionSummary> listHotPartitions() {

@@ -83,12 +83,18 @@ public final class ApplicationArchive {
     /** Returns the attachments for a backup of cluster. Call it after the cut, since a version can run on earlier data. */
     public static Map<String, Attachment> fetchAttachments(ClusterFile cluster) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Deployment deployment = Deployer.fetchDeployment(new AdminClient(cluster));
+        Deployer.ClusterApplication application = Deployer.fetchApplication(new AdminClient(cluster));
+        Deployment deployment = application.deployment();
         Release running = deployment.engines();
+        ApplicationHistory history = running.readHistory(nodes::fetchPart);
+        if (!history.includesSchemasOf(application.shardLineage())) {
+            throw new IOException("shards have rows of a deploy that the directory has lost, so the backup would lack"
+                    + " their schema; run 'hotshard deploy' first");
+        }
         Contents contents = new Contents(
                 FORMAT_VERSION,
                 running.jar(),
-                running.readHistory(nodes::fetchPart).schemas(),
+                history.schemas(),
                 running.schemaIndex(),
                 LegacyVersions.readVersions(deployment, nodes::fetchPart));
         Map<String, Attachment> attachments = new TreeMap<>();

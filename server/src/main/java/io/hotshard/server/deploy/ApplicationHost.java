@@ -276,8 +276,14 @@ public final class ApplicationHost implements AutoCloseable {
                         .catalog();
     }
 
-    private Catalog createCatalog(LoadedRelease release) {
-        return release.application().catalog().withHistory(release.history().schemas(), legacyResults);
+    private Catalog createCatalog(LoadedRelease loaded) {
+        return loaded.application()
+                .catalog()
+                .withRelease(
+                        loaded.release().applicationId(),
+                        loaded.history().computeLineage(loaded.release().version()),
+                        loaded.history().schemas(),
+                        legacyResults);
     }
 
     private void reportFailure(Throwable failure) {

@@ -68,12 +68,16 @@ final class ApplicationPeers {
 
     /** See {@link ApplicationHistory#rebuildHistory}. */
     ApplicationHistory rebuildHistory(Release running, ApplicationDescriptor candidate) throws IOException {
-        List<ApplicationHistory> histories = askSample(
+        return ApplicationHistory.rebuildHistory(
+                running, candidate, fetchActivatedHistories(), nodes.listNodes().size());
+    }
+
+    /** Returns what each node that answers has run. */
+    List<ApplicationHistory> fetchActivatedHistories() throws IOException {
+        return askSample(
                 Integer.MAX_VALUE,
                 node -> Documents.decodeJson(
                         fetchBody(node, ApplicationRoutes.ACTIVATED_HISTORY_PATH), ApplicationHistory.class));
-        return ApplicationHistory.rebuildHistory(
-                running, candidate, histories, nodes.listNodes().size());
     }
 
     /** Returns the reports of all nodes that answer, by node ID. */

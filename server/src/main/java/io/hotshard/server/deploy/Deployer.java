@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.DeploymentPolicy;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
@@ -36,6 +37,9 @@ public final class Deployer {
         Deployment stageIn(Deployment current) throws IOException;
     }
 
+    /** The history of deployment includes shardLineage, unless the directory has lost a deploy. */
+    record ClusterApplication(SchemaLineage shardLineage, Deployment deployment) {}
+
     private final AdminClient admin;
     private final ApplicationPeers nodes;
     private final Consumer<String> progress;
@@ -52,6 +56,12 @@ public final class Deployer {
         return Objects.requireNonNull(Deployment.findInState(state));
     }
 
+    /** Waits for a starting cluster. It then reads the shards first, so that a concurrent deploy does not look like a lost one. */
+    static ClusterApplication fetchApplication(AdminClient admin) throws IOException {
+        fetchDeployment(admin);
+        return new ClusterApplication(admin.fetchShardLineage(), fetchDeployment(admin));
+    }
+
     /** Deploys a jar that has all its libraries. */
     public long deployJar(byte[] jar, boolean allowRemovals) throws IOException {
         return deployJar(jar, allowRemovals, false);
@@ -63,7 +73,9 @@ public final class Deployer {
             LoadedApplication.checkLibraries(jar);
         }
         ApplicationDescriptor candidate = ApplicationCode.loadJar(jar).describeApplication(_ -> {});
-        Deployment deployment = fetchDeployment(admin);
+        ClusterApplication application = fetchApplication(admin);
+        Deployment deployment = application.deployment();
+        SchemaLineage shardLineage = application.shardLineage();
         Release running = deployment.engines();
         ApplicationHistory history;
         Schema active;
@@ -77,9 +89,18 @@ public final class Deployer {
                     : history.schemas().getLast();
         }
         requireNoProblems(history.describeProblems(active, candidate.schema(), allowRemovals), running);
+        if (!history.includesSchemasOf(shardLineage)) {
+            history = history.addLostSchemas(shardLineage, nodes.fetchActivatedHistories(), candidate.schema());
+            String problems = history.describeProblems(active, candidate.schema(), allowRemovals);
+            if (!problems.isEmpty()) {
+                throw new ConfigurationException(
+                        "the jar is incompatible with a deploy that shards have run and the directory has lost:"
+                                + problems);
+            }
+        }
+        long version = Math.max(deployment.getNextVersion(), shardLineage.lastVersion() + 1);
         Blob.writeContent(jar, nodes::uploadPart);
-        Release release =
-                history.createRelease(deployment.getNextVersion(), candidate, Origin.COMMAND, nodes::uploadPart);
+        Release release = history.createRelease(version, candidate, Origin.COMMAND, nodes::uploadPart);
         deployRelease(deployment, release, current -> current.stageRelease(release));
         return release.version();
     }

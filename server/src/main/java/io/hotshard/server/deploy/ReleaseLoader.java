@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds the code of the deployment's releases. One thread at a time makes all calls. */
 final class ReleaseLoader {
-    record LoadedRelease(LoadedApplication application, ApplicationHistory history) {}
+    record LoadedRelease(Release release, LoadedApplication application, ApplicationHistory history) {}
 
     private final ApplicationCode configured;
     private final ApplicationDescriptor configuredDescriptor;
@@ -36,7 +36,7 @@ final class ReleaseLoader {
         if (loaded == null) {
             ApplicationHistory history = release.readHistory(parts);
             try {
-                loaded = new LoadedRelease(loadApplication(release), history);
+                loaded = new LoadedRelease(release, loadApplication(release), history);
             } catch (ConfigurationException e) {
                 throw new IOException("version=" + release.version() + " cannot be loaded: " + e.getMessage(), e);
             }
