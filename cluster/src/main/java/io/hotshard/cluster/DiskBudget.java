@@ -9,12 +9,17 @@ import java.util.function.Predicate;
 public final class DiskBudget {
     private final Map<Integer, DiskClaim> claimsByShardId = new HashMap<>();
     private volatile DiskSpace space = DiskSpace.combineClaims(0, List.of());
+    private final RetentionBudget retention = new RetentionBudget();
     private boolean permitTaken;
     private boolean permitContended;
 
     /** Returns the latest measurement of any replica. Each takes one when it opens. */
     DiskSpace getSpace() {
         return space;
+    }
+
+    RetentionBudget getRetention() {
+        return retention;
     }
 
     synchronized DiskSpace recordUsableBytes(long usableBytes) {
@@ -29,6 +34,7 @@ public final class DiskBudget {
 
     synchronized void removeClaim(int shardId) {
         claimsByShardId.remove(shardId);
+        retention.removeUsage(shardId);
     }
 
     /** Sets the claim if the space that results from it is acceptable, and returns whether it did. */

@@ -6,8 +6,10 @@ import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.checkpoint.StoreSizes;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.log.LogListing;
+import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,8 @@ final class DiskMonitor implements TransferAdmission {
     private final ShardStore store;
     private final Disk disk;
     private final DiskBudget budget;
+    private ChangeRetention retention = ChangeRetention.NONE;
+    private LongSupplier wallClock = () -> 0;
     private DiskSpace space;
     private DiskState state = DiskState.AVAILABLE;
     private @Nullable String refusal;
@@ -85,6 +89,12 @@ final class DiskMonitor implements TransferAdmission {
     /** Reports an exhausted disk for a second, so that the leader does not at once resend the data that did not fit. */
     void recordExhaustion() {
         remainingExhaustedMeasurementCount = EXHAUSTION_REPORT_NS / MEASUREMENT_INTERVAL_NS;
+    }
+
+    /** newWallClock returns milliseconds. */
+    void setChangeRetention(ChangeRetention newRetention, LongSupplier newWallClock) {
+        retention = newRetention;
+        wallClock = newWallClock;
     }
 
     void poll(long timeNs) {
@@ -194,7 +204,28 @@ final class DiskMonitor implements TransferAdmission {
         }
         if (!filesRemoved) {
             log.setSpaceNeeded(isSpaceNeeded());
+            limitRetainedLog();
         }
+    }
+
+    private void limitRetainedLog() {
+        RetainedLog retained = log.getRetainedLog();
+        long wallTimeMs = wallClock.getAsLong();
+        boolean enabled = retention.durationMs() > 0 && retention.maxNodeBytes() > 0 && !isSpaceNeeded();
+        retained.setEnabled(enabled, wallTimeMs);
+        while ((exceedsRetentionBudget(retained)
+                        || !enabled
+                        || retained.getOldestTimeMs() < wallTimeMs - retention.durationMs())
+                && retained.getOldestTimeMs() != Long.MAX_VALUE) {
+            retained.releaseOldestSegment();
+        }
+    }
+
+    private boolean exceedsRetentionBudget(RetainedLog retained) {
+        RetentionBudget.Usage usage = new RetentionBudget.Usage(
+                retained.getSizeBytes(), retained.getOldestTimeMs(), nowNs < offerDeadlineNs ? offeredBytes : 0);
+        return budget.getRetention()
+                .updateUsage(shardId, usage, space.getSpareBytes() - reserveBytes, retention.maxNodeBytes());
     }
 
     private DiskState computeState() {

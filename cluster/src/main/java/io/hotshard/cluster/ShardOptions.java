@@ -26,7 +26,8 @@ public record ShardOptions(
         long minCheckpointIntervalBytes,
         int electionTimeoutMs,
         int batchIntervalUs,
-        int hotBorrowerRowsPerSecond) {
+        int hotBorrowerRowsPerSecond,
+        ChangeRetention changeRetention) {
     private static final int MIB = 1024 * 1024;
     /**
      * About a tenth of an on-sale. An owner's failover depends on each of its hot borrowers, so ordinary traffic should
@@ -34,7 +35,7 @@ public record ShardOptions(
      */
     private static final int DEFAULT_HOT_BORROWER_ROWS_PER_SECOND = 20_000;
 
-    /** Takes the default of hotBorrowerRowsPerSecond. */
+    /** Takes the default of hotBorrowerRowsPerSecond, and retains no compacted log. */
     public ShardOptions(
             long clusterCreationTimeMs,
             long resultRetentionMs,
@@ -57,10 +58,19 @@ public record ShardOptions(
                 minCheckpointIntervalBytes,
                 electionTimeoutMs,
                 batchIntervalUs,
-                DEFAULT_HOT_BORROWER_ROWS_PER_SECOND);
+                DEFAULT_HOT_BORROWER_ROWS_PER_SECOND,
+                ChangeRetention.NONE);
     }
 
     public ShardOptions withHotBorrowerRate(int rowsPerSecond) {
+        return copyOptions(rowsPerSecond, changeRetention);
+    }
+
+    public ShardOptions withChangeRetention(ChangeRetention retention) {
+        return copyOptions(hotBorrowerRowsPerSecond, retention);
+    }
+
+    private ShardOptions copyOptions(int rowsPerSecond, ChangeRetention retention) {
         return new ShardOptions(
                 clusterCreationTimeMs,
                 resultRetentionMs,
@@ -72,7 +82,8 @@ public record ShardOptions(
                 minCheckpointIntervalBytes,
                 electionTimeoutMs,
                 batchIntervalUs,
-                rowsPerSecond);
+                rowsPerSecond,
+                retention);
     }
 
     public static ShardOptions createDefault(long clusterCreationTimeMs, long maxRowMemoryBytes) {

@@ -29,6 +29,7 @@ import io.hotshard.storage.checkpoint.CheckpointedShardStore;
 import io.hotshard.storage.checkpoint.MissingManifest;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.util.List;
@@ -82,6 +83,7 @@ public final class ShardReplica implements AutoCloseable {
         this.store = store;
         this.disk = new DiskMonitor(
                 shardId, options.minUsableDiskBytes(), log, store, environment.disk(), environment.diskBudget());
+        disk.setChangeRetention(options.changeRetention(), clock::getWallTimeMs);
         this.resources = new ResourceMonitor(shardId, options, store, disk);
         this.context = new EngineContext(
                 nodeId,
@@ -181,6 +183,7 @@ public final class ShardReplica implements AutoCloseable {
         if (diskExhausted) {
             // The log needs space to open, and a transfer that did not fit may have taken all of it.
             CheckpointedShardStore.deleteUnfinishedFiles(environment.disk());
+            RetainedLog.deleteFiles(files);
         }
         SegmentedLog log = SegmentedLog.open(
                 environment.disk(),

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.directory.ClusterState;
@@ -83,16 +84,17 @@ public record ClusterOptions(
     static ClusterOptions drawOptions(RandomGenerator random, boolean allowsShortRetention, long creationTimeMs) {
         int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
         ShardOptions shardOptions = new ShardOptions(
-                creationTimeMs,
-                allowsShortRetention && random.nextInt(5) == 0 ? random.nextLong(3000, 10_000) : DAY_MS,
-                1024L * KIB * KIB,
-                (4L * KIB) << random.nextInt(6),
-                (4L * KIB) << random.nextInt(8),
-                random.nextBoolean() ? 0 : 32 * KIB,
-                KIB << random.nextInt(5),
-                (long) KIB << random.nextInt(8),
-                100 << random.nextInt(2),
-                1_000);
+                        creationTimeMs,
+                        allowsShortRetention && random.nextInt(5) == 0 ? random.nextLong(3000, 10_000) : DAY_MS,
+                        1024L * KIB * KIB,
+                        (4L * KIB) << random.nextInt(6),
+                        (4L * KIB) << random.nextInt(8),
+                        random.nextBoolean() ? 0 : 32 * KIB,
+                        KIB << random.nextInt(5),
+                        (long) KIB << random.nextInt(8),
+                        100 << random.nextInt(2),
+                        1_000)
+                .withChangeRetention(ChangeRetention.DEFAULT);
         return new ClusterOptions(
                         replicaCount + random.nextInt(3),
                         random.nextInt(1, 5),

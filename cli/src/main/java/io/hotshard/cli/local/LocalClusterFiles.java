@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalClusterFiles {
     private static final int DEFAULT_NODE_COUNT = 3;
     private static final long SHORT_WARM_UP_MS = 10_000;
+    private static final long TOTAL_CHANGE_RETENTION_BYTES = 2L << 30;
     private static final String CPU_LIST_NAME = "cpu-list";
 
     private LocalClusterFiles() {}
@@ -105,6 +106,7 @@ final class LocalClusterFiles {
         Map<String, Long> settings = new TreeMap<>(options.settings());
         // The default is for a node that has the machine's memory to itself.
         settings.putIfAbsent(Setting.ROW_MEMORY_BYTES.getKey(), Setting.ROW_MEMORY_BYTES.getDefaultValue() / nodeCount);
+        settings.putIfAbsent(Setting.CHANGE_RETENTION_BYTES.getKey(), TOTAL_CHANGE_RETENTION_BYTES / nodeCount);
         if (options.cpuList() == null && Runtime.getRuntime().availableProcessors() < 2 * nodeCount) {
             settings.putIfAbsent(Setting.WARM_UP_MS.getKey(), SHORT_WARM_UP_MS);
         }

@@ -1,6 +1,7 @@
 package io.hotshard.server.config;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.protocol.NodeIdentity;
@@ -143,6 +144,8 @@ public record NodeConfig(
                 getSetting(Setting.MIN_CHECKPOINT_INTERVAL_BYTES),
                 getIntSetting(Setting.ELECTION_TIMEOUT_MS),
                 (int) getSetting(Setting.BATCH_INTERVAL_US),
-                getIntSetting(Setting.HOT_BORROWER_ROWS_PER_SECOND));
+                getIntSetting(Setting.HOT_BORROWER_ROWS_PER_SECOND),
+                new ChangeRetention(
+                        getSetting(Setting.CHANGE_RETENTION_MS), getSetting(Setting.CHANGE_RETENTION_BYTES)));
     }
 }

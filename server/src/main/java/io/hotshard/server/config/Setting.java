@@ -1,5 +1,6 @@
 package io.hotshard.server.config;
 
+import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.transport.relay.RelayRouter;
@@ -27,6 +28,8 @@ public enum Setting {
     LOG_SEGMENT_BYTES("logSegmentBytes", 1 << 16, 1 << 30, fromShard(ShardOptions::logSegmentBytes)),
     MIN_CHECKPOINT_INTERVAL_BYTES(
             "minCheckpointIntervalBytes", 1 << 16, Long.MAX_VALUE, fromShard(ShardOptions::minCheckpointIntervalBytes)),
+    CHANGE_RETENTION_MS("changeRetentionMs", 0, 1L << 40, ChangeRetention.DEFAULT::durationMs),
+    CHANGE_RETENTION_BYTES("changeRetentionBytes", 0, Long.MAX_VALUE, ChangeRetention.DEFAULT::maxNodeBytes),
     BATCH_INTERVAL_US("batchIntervalUs", 0, 8_000, fromShard(ShardOptions::batchIntervalUs)),
     CONTROL_POLL_INTERVAL_MS("controlPollIntervalMs", 50, 2_000, fromControl(ControlOptions::pollIntervalMs)),
     REPAIR_DELAY_MS("repairDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::repairDelayMs)),

@@ -35,6 +35,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private final int segmentBytes;
     private final SegmentWriter writer;
     private final SpareFiles spareFiles;
+    private final RetainedLog retainedLog;
     private final DurableEndFile durableEndFile = new DurableEndFile();
     private final boolean damaged;
     private final Long2ObjectHashMap<LogEntry> cache = new Long2ObjectHashMap<>();
@@ -84,6 +85,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
         index = recovered.index();
         hardState = recovered.hardState();
         damaged = recovered.damaged();
+        retainedLog = new RetainedLog(disk, spareFiles);
+        // A damaged replica can join another history. A crash during a reset can leave entries that the log replaces.
+        if (retainedLog.getLastIndex() > (damaged ? 0 : index.getStartPosition().index())) {
+            retainedLog.deleteSegments();
+        }
         durableIndex = index.getLastIndex();
         releasedIndex = durableIndex;
         evictedIndex = durableIndex;
@@ -140,6 +146,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
      * other files. Blocks, and must precede all other writes.
      */
     public void recordDamage() throws IOException {
+        retainedLog.deleteSegments();
         // An absent hard state already counts as damage.
         if (hardState != null) {
             new VoteFile(hardState, true).write(disk.getFileSystem());
@@ -303,7 +310,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
                 index.removeSegmentsThrough(Math.min(entryIndex, Math.min(durableIndex, maxCompactionIndex)));
         if (!removed.isEmpty()) {
             releaseCache(getStartPosition().index());
-            retireSegments(removed);
+            LogIndex compactedIndex = index;
+            retireSegments(removed, () -> index == compactedIndex);
         }
     }
 
@@ -329,12 +337,19 @@ public final class SegmentedLog implements Log, AutoCloseable {
 
     /** Returns the bytes that running deletions have yet to free. */
     public long getDeletingBytes() {
-        return spareFiles.getDeletingBytes();
+        return spareFiles.getDeletingBytes() + retainedLog.getRenamingBytes();
     }
 
     /** Returns the bytes that a compaction through entryIndex frees while space is needed. */
     public long getReclaimableBytes(long entryIndex) {
-        return index.getSegmentBytesThrough(entryIndex) + retiringBytes + spareFiles.getSurplusBytes();
+        return index.getSegmentBytesThrough(entryIndex)
+                + retiringBytes
+                + spareFiles.getSurplusBytes()
+                + retainedLog.getSizeBytes();
+    }
+
+    public RetainedLog getRetainedLog() {
+        return retainedLog;
     }
 
     public int getSegmentBytes() {
@@ -350,7 +365,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
         writingIndex = durableIndex;
         releasedIndex = durableIndex;
         evictedIndex = durableIndex;
-        retireSegments(removed);
+        retainedLog.releaseSegmentsAfter(position.index());
+        retireSegments(removed, () -> false);
     }
 
     @Override
@@ -415,15 +431,19 @@ public final class SegmentedLog implements Log, AutoCloseable {
         groupOpen = true;
     }
 
-    /** Writes a segment header that excludes the removed segments, and reuses their files once it is durable. */
-    private void retireSegments(List<Segment> removed) {
+    /** Writes a segment header that excludes the removed segments, and retains or reuses their files once it is durable. */
+    private void retireSegments(List<Segment> removed, BooleanSupplier canRetain) {
         removalCount.incrementAndGet();
         queueNewSegment();
         long removedBytes = removed.stream().mapToLong(Segment::getEndOffset).sum();
         retiringBytes += removedBytes;
         queuedCallbacks.add(() -> {
             retiringBytes -= removedBytes;
-            removed.forEach(segment -> spareFiles.recycleFile(segment.getWrittenFile()));
+            for (Segment segment : removed) {
+                if (!canRetain.getAsBoolean() || !retainedLog.tryRetainSegment(segment)) {
+                    spareFiles.recycleFile(segment.getWrittenFile());
+                }
+            }
         });
         flush();
     }

@@ -52,6 +52,10 @@ final class SpareFiles {
     private long nextFileNumber;
     private long averageGroupBytes;
     private long prewriteCreditBytes;
+
+    /** The size of the files that would be spare if they were not retained. Groups of any size get these prewritten. */
+    private long withheldBytes;
+
     private boolean stepRunning;
     private boolean diskNearlyFull;
     private boolean spaceNeeded;
@@ -79,9 +83,14 @@ final class SpareFiles {
         if (spareFiles.size() < (spaceNeeded ? MIN_FILE_COUNT : MAX_FILE_COUNT)
                 && file.writtenBytes() > segmentBytes / 2) {
             addFile(file);
+            withheldBytes = Math.max(0, withheldBytes - segmentBytes);
         } else {
             deleteFile(file);
         }
+    }
+
+    void recordRetainedFile() {
+        withheldBytes = Math.min(withheldBytes + segmentBytes, (long) MAX_FILE_COUNT * segmentBytes);
     }
 
     void setSpaceNeeded(boolean needed) {
@@ -130,12 +139,14 @@ final class SpareFiles {
         }
         if (spareFiles.size() < MIN_FILE_COUNT) {
             submitStep(allocateName(), 0);
-        } else if (prewriteCreditBytes > 0 && averageGroupBytes <= MAX_GROUP_BYTES_FOR_PREWRITING) {
+        } else if (prewriteCreditBytes > 0
+                && (averageGroupBytes <= MAX_GROUP_BYTES_FOR_PREWRITING || withheldBytes > 0)) {
             for (int index = 0; index < MIN_FILE_COUNT; index++) {
                 int writtenBytes = spareFiles.get(index).writtenBytes();
                 if (writtenBytes < segmentBytes) {
                     int stepBytes = Math.min(segmentBytes - writtenBytes, STEP_BYTES);
                     prewriteCreditBytes -= stepBytes;
+                    withheldBytes = Math.max(0, withheldBytes - stepBytes);
                     submitStep(spareFiles.remove(index), writtenBytes + stepBytes);
                     return;
                 }
@@ -177,7 +188,7 @@ final class SpareFiles {
         spareFiles.sort(MOST_WRITTEN_FIRST);
     }
 
-    private SegmentFile allocateName() {
+    SegmentFile allocateName() {
         return new SegmentFile(LogFiles.formatSegmentName(nextFileNumber++), false, 0);
     }
 }

@@ -1,0 +1,107 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.FileSystem.OpenFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compacted segment that is kept for readers. Its file's name has all components but sizeBytes, and the start offset of
+ * each entry follows its records as a 32-bit integer. So an opening reads none of it, and its entries take no memory.
+ *
+ * @param endOffset where the records end and the offsets start
+ * @param timeMs the wall time of the compaction, which follows that of every entry
+ */
+record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long timeMs, int sizeBytes) {
+    private static final String NAME_PREFIX = "retained-";
+    private static final Pattern NAME =
+            Pattern.compile(NAME_PREFIX + "([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,10})-([0-9]{1,18})");
+
+    static RetainedSegment describeSegment(Segment segment, long timeMs) {
+        int entryCount = (int) (segment.getLastIndex() - segment.getFirstIndex() + 1);
+        int sizeBytes = Math.max(
+                segment.getWrittenFile().writtenBytes(), segment.getEndOffset() + (entryCount + 1) * Integer.BYTES);
+        return new RetainedSegment(
+                segment.getFirstIndex(),
+                segment.getLastIndex(),
+                segment.getEndOffset(),
+                Math.max(0, timeMs),
+                sizeBytes);
+    }
+
+    /** Returns null unless fileName is that of a retained segment. */
+    static @Nullable RetainedSegment describeFile(FileSystem files, String fileName) throws IOException {
+        Matcher name = NAME.matcher(fileName);
+        if (!name.matches()) {
+            return null;
+        }
+        try (OpenFile file = files.openFile(fileName)) {
+            return new RetainedSegment(
+                    Long.parseLong(name.group(1)),
+                    Long.parseLong(name.group(2)),
+                    (int) Long.parseLong(name.group(3)),
+                    Long.parseLong(name.group(4)),
+                    (int) file.getSize());
+        }
+    }
+
+    String getFileName() {
+        return NAME_PREFIX + firstIndex + "-" + lastIndex + "-" + endOffset + "-" + timeMs;
+    }
+
+    /** Adds the offsets to the file of segment, and renames it. The caller syncs the directory. */
+    void convertFile(FileSystem files, Segment segment) throws IOException {
+        ByteBuffer offsets = ByteBuffer.allocate(getTableOffset(lastIndex + 2) - endOffset);
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            offsets.putInt(segment.getEntryStartOffset(index));
+        }
+        offsets.putInt(segment.getEntryEndOffset(lastIndex));
+        try (OpenFile file = files.openFile(segment.getFileName())) {
+            file.write(endOffset, offsets.flip());
+            file.sync();
+        }
+        files.renameFile(segment.getFileName(), getFileName());
+    }
+
+    /** Reads the entry at fromIndex, and as many later ones as fit in maxBytes. Damage causes an IOException. */
+    List<LogEntry> readEntries(FileSystem files, long fromIndex, int maxBytes) throws IOException {
+        long maxIndex = Math.min(lastIndex, fromIndex + maxBytes / LogRecord.HEADER_BYTES);
+        int[] offsets = new int[(int) (maxIndex - fromIndex + 2)];
+        try (OpenFile file = files.openFile(getFileName())) {
+            LogFiles.readRange(file, getTableOffset(fromIndex), getTableOffset(maxIndex + 2))
+                    .asIntBuffer()
+                    .get(offsets);
+        }
+        SegmentHeader header = SegmentHeader.read(files, getFileName());
+        if (header == null || !areOffsetsValid(offsets)) {
+            throw new IOException(getFileName() + " has a damaged header or offset");
+        }
+        int count = 1;
+        while (count < offsets.length - 1 && offsets[count + 1] - offsets[0] <= maxBytes) {
+            count++;
+        }
+        List<LogEntry> entries = new SegmentRead(
+                        getFileName(), header.sequence(), Arrays.copyOf(offsets, count), offsets[count])
+                .readEntries(files);
+        if (IntStream.range(0, count).anyMatch(index -> entries.get(index).index() != fromIndex + index)) {
+            throw new IOException(getFileName() + " has other entries than those from index=" + fromIndex);
+        }
+        return entries;
+    }
+
+    private boolean areOffsetsValid(int[] offsets) {
+        return offsets[0] > 0
+                && offsets[offsets.length - 1] <= endOffset
+                && IntStream.range(1, offsets.length).allMatch(index -> offsets[index] > offsets[index - 1]);
+    }
+
+    private int getTableOffset(long index) {
+        return endOffset + (int) (index - firstIndex) * Integer.BYTES;
+    }
+}

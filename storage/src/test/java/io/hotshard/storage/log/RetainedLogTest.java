@@ -1,0 +1,134 @@
+package io.hotshard.storage.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.storage.disk.ManualDisk;
+import io.hotshard.storage.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetainedLogTest {
+    private static final int SEGMENT_BYTES = 4096;
+
+    private final MemoryFileSystem files = new MemoryFileSystem(1);
+    private ManualDisk disk = new ManualDisk(files);
+    private SegmentedLog log = openLog(SEGMENT_BYTES);
+
+    RetainedLogTest() throws IOException {}
+
+    @Test
+    void readsCompactedEntriesWithoutTruncatedOnesAfterAPowerLoss() throws IOException {
+        appendEntries(1, 50, 200);
+        log.truncateSuffix(30);
+        appendEntries(2, 21, 200);
+        compactLog();
+        files.losePower();
+        log = openLog(SEGMENT_BYTES);
+
+        for (long index = 1; index <= 50; index++) {
+            LogEntry entry = readEntries(index, 1000).getFirst();
+            assertEquals(new LogPosition(index < 30 ? 1 : 2, index), new LogPosition(entry.term(), entry.index()));
+        }
+        assertEquals(4, readEntries(1, 1000).size());
+        assertEquals(1, readEntries(1, 1).size());
+        assertFalse(log.getRetainedLog().containsEntry(51));
+        assertEquals(7, log.getRetainedLog().getOldestTimeMs());
+    }
+
+    @Test
+    void reusesReleasedFiles() throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        while (log.getRetainedLog().getSizeBytes() > 0) {
+            log.getRetainedLog().releaseOldestSegment();
+        }
+        disk.runUntilIdle();
+        List<String> fileNames = files.listFiles();
+        appendEntries(1, 50, 200);
+
+        assertEquals(fileNames, files.listFiles());
+        assertFalse(log.getRetainedLog().containsEntry(1));
+        assertFalse(openLog(SEGMENT_BYTES).wasDamaged());
+    }
+
+    @Test
+    void prewritesReplacementsOfRetainedFilesAlsoForLargeGroups() throws IOException {
+        log = openLog(256 * 1024);
+        appendEntries(1, 40, 200_000);
+        compactLog();
+        appendEntries(1, 5, 200_000);
+
+        assertTrue(files.copyFiles().values().stream().allMatch(bytes -> bytes.length > 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 150, 3947})
+    void releasesOnlyTheDamagedSegment(int damagedOffset) throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        files.flipBit("retained-1-16-3947-7", 8L * damagedOffset);
+
+        assertEquals(List.of(), readEntries(1, 1000));
+        assertFalse(log.getRetainedLog().containsEntry(16));
+        assertEquals(17, readEntries(17, 1000).getFirst().index());
+    }
+
+    @Test
+    void continuesWithoutADeletedFile() throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        files.deleteFile("retained-1-16-3947-7");
+
+        assertEquals(List.of(), readEntries(1, 1000));
+        assertFalse(log.getRetainedLog().containsEntry(1));
+    }
+
+    @Test
+    void keepsNoEntryThatAResetOrARepairCanReplace() throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        appendEntries(1, 20, 200);
+        log.reset(new LogPosition(2, 20));
+        disk.runUntilIdle();
+        assertTrue(log.getRetainedLog().containsEntry(16));
+        assertFalse(LongStream.rangeClosed(21, 70).anyMatch(log.getRetainedLog()::containsEntry));
+
+        log = openLog(SEGMENT_BYTES);
+        log.recordDamage();
+        assertEquals(0, openLog(SEGMENT_BYTES).getRetainedLog().getSizeBytes());
+    }
+
+    private SegmentedLog openLog(int segmentBytes) throws IOException {
+        disk = new ManualDisk(files);
+        SegmentedLog opened = SegmentedLog.open(disk, segmentBytes, LogScenario.SECRET);
+        opened.getRetainedLog().setEnabled(true, 7);
+        return opened;
+    }
+
+    private void appendEntries(long term, int entryCount, int payloadBytes) {
+        for (int count = 0; count < entryCount; count++) {
+            log.append(new LogEntry(term, log.getLastIndex() + 1, 0, new byte[payloadBytes]));
+            log.flush();
+            disk.runUntilIdle();
+        }
+    }
+
+    private void compactLog() {
+        log.compactPrefix(log.getLastIndex());
+        disk.runUntilIdle();
+    }
+
+    private List<LogEntry> readEntries(long fromIndex, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        log.getRetainedLog().readEntries(fromIndex, maxBytes, entries::addAll);
+        disk.runUntilIdle();
+        return entries;
+    }
+}
