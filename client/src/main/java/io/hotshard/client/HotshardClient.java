@@ -15,13 +15,12 @@ import io.hotshard.client.core.Cancellations;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;
+import io.hotshard.client.core.ExportRange;
 import io.hotshard.client.core.FunctionCall;
 import io.hotshard.client.core.SeenPositions;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
-import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.ShardRange;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
@@ -199,24 +198,27 @@ public final class HotshardClient implements AutoCloseable {
                 table,
                 directory -> directory.getRangeMap().getRanges().stream()
                         .flatMap(TableExport::divideRange)
+                        .map(range -> ExportRange.selectAll(range.firstHash(), range.lastHash()))
                         .iterator(),
                 MAX_PARALLEL_EXPORTED_RANGES,
                 consumer);
     }
 
-    /** Exports like {@link #exportTable}, but reads only the given partitions, whatever the size of the others. */
+    /** Exports like {@link #exportTable}, but reads only the given partitions, each once, whatever the size of the others. */
     public <R extends Record> void exportPartitions(
             Table<R> table, LongStream partitionIds, Consumer<? super R> consumer) {
-        Iterator<ShardRange> ranges = partitionIds
-                .map(table.getPartitionKind()::hashPartition)
-                .mapToObj(hash -> new ShardRange(hash, hash, Frames.NO_SHARD))
-                .iterator();
-        exportRanges(table, directory -> ranges, MAX_PARALLEL_EXPORTED_PARTITIONS, consumer);
+        LongStream hashes = partitionIds.map(table.getPartitionKind()::hashPartition);
+        exportRanges(
+                table,
+                directory -> ExportRange.selectPartitions(hashes, directory.getRangeMap())
+                        .iterator(),
+                MAX_PARALLEL_EXPORTED_PARTITIONS,
+                consumer);
     }
 
     private <R extends Record> void exportRanges(
             Table<R> table,
-            Function<Directory, Iterator<ShardRange>> rangeSelector,
+            Function<Directory, Iterator<ExportRange>> rangeSelector,
             int maxParallelRanges,
             Consumer<? super R> consumer) {
         requireBlockingAllowed();
@@ -238,7 +240,7 @@ public final class HotshardClient implements AutoCloseable {
             if (closed) {
                 throw CoreDriver.createClosedError();
             }
-            Iterator<ShardRange> ranges = rangeSelector.apply(awaitDirectory(adminDriver));
+            Iterator<ExportRange> ranges = rangeSelector.apply(awaitDirectory(adminDriver));
             new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, maxParallelRanges, consumer);
         } finally {
             exportDrivers.remove(adminDriver);

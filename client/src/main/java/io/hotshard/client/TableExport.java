@@ -3,7 +3,7 @@ package io.hotshard.client;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.client.core.ExportCall;
-import io.hotshard.client.core.ExportCall.Cursor;
+import io.hotshard.client.core.ExportRange;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -21,7 +21,7 @@ final class TableExport<R extends Record> {
     /** Large pages are requested only this far ahead, so that they do not time out in a shard's queue. */
     private static final int READ_AHEAD_BYTES = 4 * 1024 * 1024;
 
-    private record PendingPage(long lastHash, CompletableFuture<ByteReader> page) {}
+    private record PendingPage(ExportRange range, CompletableFuture<ByteReader> page) {}
 
     private final CoreDriver driver;
     private final Table<R> table;
@@ -47,30 +47,26 @@ final class TableExport<R extends Record> {
         });
     }
 
-    void exportRows(Iterator<ShardRange> unstarted, int maxParallelRanges, Consumer<? super R> consumer) {
+    void exportRows(Iterator<ExportRange> unstarted, int maxParallelRanges, Consumer<? super R> consumer) {
         int parallelRangeCount = MIN_PARALLEL_RANGES;
         while (unstarted.hasNext() || !pendingPages.isEmpty()) {
             while (unstarted.hasNext() && pendingPages.size() < Math.min(parallelRangeCount, maxParallelRanges)) {
-                ShardRange range = unstarted.next();
-                requestPage(new Cursor(range.firstHash(), Long.MIN_VALUE, Long.MIN_VALUE), range.lastHash());
+                requestPage(unstarted.next());
             }
             PendingPage pending = pendingPages.remove();
             ByteReader page = Futures.awaitResult(pending.page());
             int readAheadCount = READ_AHEAD_BYTES / Math.max(1, page.getRemainingBytes());
             parallelRangeCount = Math.max(MIN_PARALLEL_RANGES, Math.min(parallelRangeCount + 1, readAheadCount));
-            Cursor next = ExportCall.readPage(table, page, pending.lastHash(), consumer);
-            if (next != null) {
-                requestPage(next, pending.lastHash());
+            ExportRange remainder = ExportCall.readPage(table, page, pending.range(), consumer);
+            if (remainder != null) {
+                requestPage(remainder);
             }
         }
     }
 
-    private void requestPage(Cursor cursor, long lastHash) {
-        if (cursor.partitionHash() <= lastHash) {
-            CompletableFuture<ByteReader> page = new CompletableFuture<>();
-            pendingPages.add(new PendingPage(lastHash, page));
-            driver.submitCall(
-                    new ExportCall(table.getId(), cursor, lastHash, new FutureCallback<>(page)), pageTimeoutNs);
-        }
+    private void requestPage(ExportRange range) {
+        CompletableFuture<ByteReader> page = new CompletableFuture<>();
+        pendingPages.add(new PendingPage(range, page));
+        driver.submitCall(new ExportCall(table.getId(), range, new FutureCallback<>(page)), pageTimeoutNs);
     }
 }

@@ -16,6 +16,7 @@ import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.protocol.ExportFrame;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -138,19 +139,21 @@ class HotshardClientTest {
     }
 
     @Test
-    void exportsPartitionsWithBoundedReadAhead() {
-        AtomicInteger startedCount = new AtomicInteger();
+    void exportsEachPartitionOnceInBatchesWithBoundedReadAhead() {
         AtomicInteger rowCount = new AtomicInteger();
-        // The node has rows only for the first and the last of these.
-        LongStream partitionIds = LongStream.rangeClosed(0, 2_000)
-                .map(index -> index % 2_000 == 0 ? MockNode.getAccountId(0) : -index)
-                .peek(partitionId -> startedCount.incrementAndGet());
+        long firstHash = EchoApplication.ACCOUNT.hashPartition(MockNode.getAccountId(0));
+        // The node has rows only for the first and the last of these, which are equal and have the lowest hash.
+        LongStream partitionIds = LongStream.rangeClosed(0, 200_000)
+                .map(index -> index % 200_000 == 0 ? MockNode.getAccountId(0) : -index)
+                .filter(partitionId -> EchoApplication.ACCOUNT.hashPartition(partitionId) >= firstHash);
         client.exportPartitions(ENTRIES, partitionIds, row -> {
             if (rowCount.incrementAndGet() == 1) {
-                assertTrue(startedCount.get() <= 256, "startedCount=" + startedCount);
+                assertTrue(node.exportRequestCount.get() <= 256, "requestCount=" + node.exportRequestCount);
             }
         });
-        assertEquals(2 * MockNode.ROWS_PER_SHARD, rowCount.get());
+        assertEquals(MockNode.ROWS_PER_SHARD, rowCount.get());
+        int maxRequestCount = 200_000 / ExportFrame.MAX_SELECTED_HASHES + 2 + MockNode.ROWS_PER_SHARD;
+        assertTrue(node.exportRequestCount.get() <= maxRequestCount, "requestCount=" + node.exportRequestCount);
     }
 
     @Test

@@ -28,6 +28,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,7 @@ final class MockNode implements AutoCloseable {
     static final int ROWS_PER_SHARD = 50;
 
     final AtomicInteger exportedPageCount = new AtomicInteger();
+    final AtomicInteger exportRequestCount = new AtomicInteger();
     final AtomicInteger callFrameCount = new AtomicInteger();
     final AtomicInteger echoedCallCount = new AtomicInteger();
     final AtomicBoolean closeOnNextCall = new AtomicBoolean();
@@ -186,10 +188,13 @@ final class MockNode implements AutoCloseable {
                 return ReplyFrame.refuseFrame(
                         frame, new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, ""));
             }
+            exportRequestCount.incrementAndGet();
             ExportFrame request = ExportFrame.decodeFrame(frame);
             int shardId = Frames.getShardId(frame);
             long partitionHash = EchoApplication.ACCOUNT.hashPartition(getAccountId(shardId));
-            if (partitionHash < request.partitionHash() || partitionHash > request.lastHash()) {
+            boolean isSelected = request.selectedHashes().length == 0
+                    || Arrays.binarySearch(request.selectedHashes(), partitionHash) >= 0;
+            if (!isSelected || partitionHash < request.partitionHash() || partitionHash > request.lastHash()) {
                 byte[] emptyLastPage = {ReplyFrame.RESULT, 0, 0};
                 return EchoApplication.encodeReplyFrame(shardId, request.callId(), emptyLastPage);
             }

@@ -2,6 +2,8 @@ package io.hotshard.protocol;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import java.util.Arrays;
 
 /**
  * Asks a shard for one page of a table, starting at a key inclusive. A page does not extend past lastHash, or
@@ -12,7 +14,10 @@ import io.hotshard.api.codec.ByteWriter;
  * { true:1 partitionHash:8 firstKey:8 secondKey:8 length:var value }* false:1
  * hasNextPage:1 [ partitionHash:8 firstKey:8 secondKey:8 ]
  * </pre>
+ *
+ * @param selectedHashes the only partitions to read, in ascending order; if it is empty, all are read
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record ExportFrame(
         int callId,
         int tableId,
@@ -20,9 +25,25 @@ public record ExportFrame(
         long firstKey,
         long secondKey,
         long lastHash,
+        long[] selectedHashes,
         HistoryPosition seenPosition) {
+    public static final int MAX_SELECTED_HASHES = 256;
+
+    /** Selects all partitions. */
+    public ExportFrame(
+            int callId,
+            int tableId,
+            long partitionHash,
+            long firstKey,
+            long secondKey,
+            long lastHash,
+            HistoryPosition seenPosition) {
+        this(callId, tableId, partitionHash, firstKey, secondKey, lastHash, new long[0], seenPosition);
+    }
+
     public ExportFrame withCallId(int newCallId) {
-        return new ExportFrame(newCallId, tableId, partitionHash, firstKey, secondKey, lastHash, seenPosition);
+        return new ExportFrame(
+                newCallId, tableId, partitionHash, firstKey, secondKey, lastHash, selectedHashes, seenPosition);
     }
 
     public byte[] encodeFrame(int shardId) {
@@ -34,6 +55,8 @@ public record ExportFrame(
         writer.writeLong(firstKey);
         writer.writeLong(secondKey);
         writer.writeLong(lastHash);
+        writer.writeVarLong(selectedHashes.length);
+        Arrays.stream(selectedHashes).forEach(writer::writeLong);
         seenPosition.encodeFixed(writer);
         return writer.toByteArray();
     }
@@ -47,6 +70,22 @@ public record ExportFrame(
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
+                readHashes(reader),
                 HistoryPosition.decodeFixed(reader));
+    }
+
+    private static long[] readHashes(ByteReader reader) {
+        int hashCount = reader.readVarInt();
+        if (hashCount > MAX_SELECTED_HASHES) {
+            throw new MalformedDataException("hashCount=" + hashCount + " of an export exceeds " + MAX_SELECTED_HASHES);
+        }
+        long[] hashes = new long[hashCount];
+        for (int index = 0; index < hashCount; index++) {
+            hashes[index] = reader.readLong();
+            if (index > 0 && hashes[index] <= hashes[index - 1]) {
+                throw new MalformedDataException("the hashes of an export do not ascend at index=" + index);
+            }
+        }
+        return hashes;
     }
 }

@@ -14,7 +14,7 @@ import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.Cancellations;
 import io.hotshard.client.core.ExportCall;
-import io.hotshard.client.core.ExportCall.Cursor;
+import io.hotshard.client.core.ExportRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,13 +128,17 @@ public final class Requests {
 
     /** Runs the simulation until all rows of table have been read, in the order of their stored keys. */
     public <R extends Record> List<R> exportTable(Table<R> table) {
+        return exportRange(table, ExportRange.selectAll(Long.MIN_VALUE, Long.MAX_VALUE));
+    }
+
+    <R extends Record> List<R> exportRange(Table<R> table, ExportRange range) {
         List<R> rows = new ArrayList<>();
-        Cursor cursor = new Cursor(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
-        while (cursor != null) {
+        ExportRange remainder = range;
+        while (remainder != null) {
             CompletableFuture<ByteReader> page = new CompletableFuture<>();
-            ExportCall call = new ExportCall(table.getId(), cursor, Long.MAX_VALUE, new FutureCallback<>(page));
+            ExportCall call = new ExportCall(table.getId(), remainder, new FutureCallback<>(page));
             clients.getFirst().submitCall(call, 2 * MAX_TIMEOUT_MS * EventQueue.MS);
-            cursor = ExportCall.readPage(table, awaitCall(page, table), Long.MAX_VALUE, rows::add);
+            remainder = ExportCall.readPage(table, awaitCall(page, table), remainder, rows::add);
         }
         return rows;
     }

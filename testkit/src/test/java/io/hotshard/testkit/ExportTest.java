@@ -3,16 +3,25 @@ package io.hotshard.testkit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.Table;
+import io.hotshard.client.core.ExportRange;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.ticketing.FanOrder;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.Tables;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ExportTest {
     /** Enough for several pages, whose ends fall at different rows of a partition. */
     private static final int FAN_COUNT = 1_500;
+
+    private static final int ORDERS_PER_SELECTED_FAN = 22;
 
     @Test
     void exportsEachRowOnceBetweenRunsOfOtherTables() {
@@ -31,6 +40,44 @@ final class ExportTest {
             assertDistinctRowCount(scenario, Tables.WALLETS, FAN_COUNT);
             assertDistinctRowCount(scenario, Tables.ORDERS, orderCount);
             assertDistinctRowCount(scenario, Tables.FAN_ORDERS, orderCount);
+        }
+    }
+
+    @Test
+    void exportsOnlySelectedPartitionsAcrossPagesAndShards() {
+        try (TicketingScenario scenario = new TicketingScenario(1, 3, 2)) {
+            long[] fanIds = LongStream.concat(
+                            Arrays.stream(scenario.createWallets(0, 300)),
+                            Arrays.stream(scenario.createWallets(1, 150)))
+                    .toArray();
+            // The orders of one group of partitions exceed a page.
+            for (int round = 0; round < ORDERS_PER_SELECTED_FAN; round++) {
+                long eventId = scenario.createEvent(0);
+                for (long fanId : fanIds) {
+                    var _ = scenario.submitCall(Functions.PURCHASE_SEATS, SeatRequest.ofQuantity(eventId, fanId, 1));
+                }
+                scenario.cluster.runFor(200);
+            }
+            Set<Long> selectedIds = IntStream.range(0, fanIds.length)
+                    .filter(index -> index % 3 != 0)
+                    .mapToObj(index -> fanIds[index])
+                    .collect(Collectors.toSet());
+            // With this stale map, a group spans both shards.
+            List<ExportRange> ranges = ExportRange.selectPartitions(
+                    selectedIds.stream().mapToLong(Tables.FAN::hashPartition), RangeMap.divideEqually(1));
+
+            List<FanOrder> rows = ranges.stream()
+                    .flatMap(range -> scenario.requests.exportRange(Tables.FAN_ORDERS, range).stream())
+                    .toList();
+
+            assertEquals(2, ranges.size());
+            assertEquals(ORDERS_PER_SELECTED_FAN * selectedIds.size(), rows.size());
+            assertEquals(
+                    scenario.requests.exportTable(Tables.FAN_ORDERS).stream()
+                            .filter(row -> selectedIds.contains(row.fanId()))
+                            .map(FanOrder::orderId)
+                            .toList(),
+                    rows.stream().map(FanOrder::orderId).toList());
         }
     }
 

@@ -15,19 +15,17 @@ public final class ExportCall extends PendingCall<ByteReader> {
     public record Cursor(long partitionHash, long firstKey, long secondKey) {}
 
     private final int tableId;
-    private final Cursor cursor;
-    private final long lastHash;
+    private final ExportRange range;
 
-    public ExportCall(int tableId, Cursor cursor, long lastHash, CallCallback<ByteReader> callback) {
+    public ExportCall(int tableId, ExportRange range, CallCallback<ByteReader> callback) {
         super(callback);
         this.tableId = tableId;
-        this.cursor = cursor;
-        this.lastHash = lastHash;
+        this.range = range;
     }
 
-    /** Passes the rows of page up to lastHash to consumer. Returns the start of the next page, or null. */
-    public static <R extends Record> @Nullable Cursor readPage(
-            Table<R> table, ByteReader page, long lastHash, Consumer<? super R> consumer) {
+    /** Passes the rows of page, which starts range, to consumer. Returns the rest of range, or null. */
+    public static <R extends Record> @Nullable ExportRange readPage(
+            Table<R> table, ByteReader page, ExportRange range, Consumer<? super R> consumer) {
         ByteReader value = new ByteReader();
         while (page.readBoolean()) {
             long partitionHash = page.readLong();
@@ -35,29 +33,33 @@ public final class ExportCall extends PendingCall<ByteReader> {
             long secondKey = page.readLong();
             int valueBytes = page.readLength();
             value.wrap(page.getArray(), page.skipBytes(valueBytes), valueBytes);
-            if (partitionHash <= lastHash) {
+            if (partitionHash <= range.lastHash()) {
                 long partitionId = table.getPartitionKind().getPartitionId(partitionHash);
                 consumer.accept(table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value));
             }
         }
-        return page.readBoolean() ? new Cursor(page.readLong(), page.readLong(), page.readLong()) : null;
+        return page.readBoolean()
+                ? range.findRemainder(new Cursor(page.readLong(), page.readLong(), page.readLong()))
+                : null;
     }
 
     byte[] encodeAttempt() {
+        Cursor cursor = range.start();
         return new ExportFrame(
                         callId,
                         tableId,
                         cursor.partitionHash(),
                         cursor.firstKey(),
                         cursor.secondKey(),
-                        lastHash,
+                        range.lastHash(),
+                        range.selectedHashes(),
                         getSeenPosition())
                 .encodeFrame(shardId);
     }
 
     @Override
     int findShardId(Directory directory) {
-        return directory.findShardId(cursor.partitionHash());
+        return directory.findShardId(range.start().partitionHash());
     }
 
     @Override

@@ -10,11 +10,15 @@ public final class ExportCall extends Call {
     public final Caller caller;
     public final RowKey startKey;
     public final long lastHash;
+    /** Empty if all partitions are read. */
+    public final long[] selectedHashes;
+
     public final long arrivalNs;
 
     public ExportCall(Caller caller, ExportFrame frame, long arrivalNs) {
         this.arrivalNs = arrivalNs;
         this.caller = caller;
+        this.selectedHashes = frame.selectedHashes();
         this.lastHash = frame.lastHash();
         this.startKey = new RowKey(frame.partitionHash(), frame.tableId(), frame.firstKey(), frame.secondKey());
     }
@@ -26,6 +30,6 @@ public final class ExportCall extends Call {
 
     @Override
     public int getChargedBytes() {
-        return PARKED_OVERHEAD_BYTES;
+        return PARKED_OVERHEAD_BYTES + Long.BYTES * selectedHashes.length;
     }
 }

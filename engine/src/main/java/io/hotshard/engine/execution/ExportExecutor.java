@@ -164,7 +164,7 @@ final class ExportExecutor {
         rowCache.flush();
         result.clear();
         ExportPage page = new ExportPage(call.startKey);
-        page.writePage(rows, endKey, result);
+        page.writePage(rows, call.selectedHashes, endKey, result);
         quantumRowCount += page.getVisitedRowCount();
         queue.recordPage(call, result.getLength());
         requests.sendReply(call.caller, result.getArray(), 0, result.getLength());

@@ -20,6 +20,7 @@ public final class ExportPage {
     private final RowKey startKey;
     private int visitedRowCount;
     private int skippedRowCount;
+    private boolean isFull;
     private @Nullable RowKey seekKey;
     private @Nullable RowKey nextPageKey;
 
@@ -27,11 +28,38 @@ public final class ExportPage {
         this.startKey = startKey;
     }
 
-    /** Writes the reply. The page ends before endKey, unless that is null. */
-    public void writePage(RowStore rows, @Nullable RowKey endKey, ByteWriter reply) {
+    /** Writes the reply, from selectedHashes or else all partitions. The page ends before endKey, unless that is null. */
+    public void writePage(RowStore rows, long[] selectedHashes, @Nullable RowKey endKey, ByteWriter reply) {
         reply.writeByte(ReplyFrame.RESULT);
         nextPageKey = endKey;
-        seekKey = startKey;
+        if (selectedHashes.length == 0) {
+            writeRows(rows, startKey, endKey, reply);
+        }
+        for (int index = 0; index < selectedHashes.length && !isFull; index++) {
+            writePartition(rows, selectedHashes[index], endKey, reply);
+        }
+        writeKey(reply, null);
+        writeKey(reply, nextPageKey);
+    }
+
+    public int getVisitedRowCount() {
+        return visitedRowCount;
+    }
+
+    private void writePartition(RowStore rows, long partitionHash, @Nullable RowKey endKey, ByteWriter reply) {
+        if (partitionHash < startKey.partitionHash() || (endKey != null && partitionHash > endKey.partitionHash())) {
+            return;
+        }
+        visitedRowCount += SEEK_COST_ROWS;
+        writeRows(
+                rows,
+                partitionHash == startKey.partitionHash() ? startKey : getFirstKey(partitionHash),
+                endKey != null && partitionHash == endKey.partitionHash() ? endKey : findFirstKeyAfter(partitionHash),
+                reply);
+    }
+
+    private void writeRows(RowStore rows, RowKey fromKey, @Nullable RowKey endKey, ByteWriter reply) {
+        seekKey = fromKey;
         while (seekKey != null) {
             RowKey scanStart = seekKey;
             seekKey = null;
@@ -44,12 +72,6 @@ public final class ExportPage {
                     (partitionHash, tableId, firstKey, secondKey, value, length) -> visitRow(
                             new RowKey(partitionHash, tableId, firstKey, secondKey), value, length, endKey, reply));
         }
-        writeKey(reply, null);
-        writeKey(reply, nextPageKey);
-    }
-
-    public int getVisitedRowCount() {
-        return visitedRowCount;
     }
 
     private boolean visitRow(RowKey key, byte[] value, int length, @Nullable RowKey endKey, ByteWriter reply) {
@@ -58,6 +80,7 @@ public final class ExportPage {
         }
         if (++visitedRowCount > MAX_VISITED_ROWS || reply.getLength() >= FULL_PAGE_BYTES) {
             nextPageKey = findKeyInTable(key);
+            isFull = true;
             return false;
         }
         if (key.tableId() == startKey.tableId()) {
@@ -78,12 +101,15 @@ public final class ExportPage {
         if (key.tableId() == tableId) {
             return key;
         }
-        if (key.tableId() < tableId) {
-            return new RowKey(key.partitionHash(), tableId, Long.MIN_VALUE, Long.MIN_VALUE);
-        }
-        return key.partitionHash() == Long.MAX_VALUE
-                ? null
-                : new RowKey(key.partitionHash() + 1, tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+        return key.tableId() < tableId ? getFirstKey(key.partitionHash()) : findFirstKeyAfter(key.partitionHash());
+    }
+
+    private RowKey getFirstKey(long partitionHash) {
+        return new RowKey(partitionHash, startKey.tableId(), Long.MIN_VALUE, Long.MIN_VALUE);
+    }
+
+    private @Nullable RowKey findFirstKeyAfter(long partitionHash) {
+        return partitionHash == Long.MAX_VALUE ? null : getFirstKey(partitionHash + 1);
     }
 
     private static void writeKey(ByteWriter reply, @Nullable RowKey key) {

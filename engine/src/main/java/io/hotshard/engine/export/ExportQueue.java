@@ -67,14 +67,14 @@ public final class ExportQueue {
             return false;
         }
         backlog.calls.addLast(call);
-        callHeap.addBytes(QUEUED_CALL_BYTES);
+        callHeap.addBytes(getQueuedBytes(call));
         return true;
     }
 
     /** Queues a call that has waited for a row, ahead of its connection's other calls. */
     public void requeueCall(ExportCall call) {
         ensureBacklog(call).calls.addFirst(call);
-        callHeap.addBytes(QUEUED_CALL_BYTES);
+        callHeap.addBytes(getQueuedBytes(call));
     }
 
     /** Returns whether a page may be sent now to the connection of call, which is not queued. */
@@ -157,8 +157,13 @@ public final class ExportQueue {
     }
 
     private ExportCall removeFirstCall(Backlog backlog) {
-        callHeap.addBytes(-QUEUED_CALL_BYTES);
-        return backlog.calls.removeFirst();
+        ExportCall call = backlog.calls.removeFirst();
+        callHeap.addBytes(-getQueuedBytes(call));
+        return call;
+    }
+
+    private static int getQueuedBytes(ExportCall call) {
+        return QUEUED_CALL_BYTES + Long.BYTES * call.selectedHashes.length;
     }
 
     private Backlog ensureBacklog(ExportCall call) {
