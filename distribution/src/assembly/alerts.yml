@@ -43,6 +43,11 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports a replica that is closed, unverified or behind." }
+      - alert: HotshardRowMemoryLow
+        expr: hotshard_spare_row_memory_bytes < 0.2 * hotshard_row_memory_bytes
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Shard {{ $labels.shard }} will soon fill {{ $labels.instance }}. Add nodes." }
       - alert: HotshardCallsSlow
         expr: >
           histogram_quantile(0.99, sum by (shard, function, le)

@@ -21,6 +21,8 @@ tests:
       - { series: 'hotshard_replies_total{status="FUNCTION_FAILED"}', values: 0x10 1x10 }
       - { series: 'hotshard_http_errors_total{error="TIMEOUT"}', values: 0x10 1x10 }
       - { series: 'up{job="hotshard"}', values: 0x20 }
+      - { series: hotshard_row_memory_bytes, values: 90x20 }
+      - { series: hotshard_spare_row_memory_bytes, values: 10x20 }
       - { series: hotshard_verified, values: 0x20 }
       - { series: 'hotshard_reply_latency_seconds_bucket{le="0.524288"}', values: 0+10x20 }
       - { series: 'hotshard_reply_latency_seconds_bucket{le="+Inf"}', values: 0+10x20 }
@@ -28,7 +30,7 @@ tests:
       - { series: hotshard_failing_scheduled_calls, values: 1x20 }
       - { series: hotshard_certificate_expiry_timestamp_seconds, values: 86400x20 }
     promql_expr_test:
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 13 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 14 }] }
   - name: an outage of all nodes stays critical
     interval: 1m
     input_series:

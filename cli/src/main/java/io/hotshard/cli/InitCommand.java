@@ -2,6 +2,7 @@ package io.hotshard.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.NodeAddress;
@@ -89,7 +90,13 @@ final class InitCommand extends BaseCommand {
         }
         List<Integer> exposedShardIds = Zones.findExposedShardIds(cluster);
         if (!exposedShardIds.isEmpty()) {
-            getErrorOutput().println("Warning: the loss of one zone or host can stop shards " + exposedShardIds + ".");
+            getErrorOutput()
+                    .println(
+                            "Warning: the loss of one zone or host can stop shards " + exposedShardIds
+                                    + (exposedShardIds.contains(DirectoryShard.SHARD_ID)
+                                            ? ", of which the last is the directory"
+                                            : "")
+                                    + ". With three zones, the running cluster spreads their replicas, and 'hotshard status' warns until then.");
         }
     }
 }

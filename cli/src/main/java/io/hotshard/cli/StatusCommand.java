@@ -2,8 +2,10 @@ package io.hotshard.cli;
 
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
+import io.hotshard.server.admin.ClusterStatus.ZoneSummary;
 import io.hotshard.server.admin.StatusReport;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,16 +20,39 @@ final class StatusCommand extends ClusterCommand {
                     "Exits with code 1 unless the verdict is HEALTHY and no node is warming up. Ignores a client's claim of a missing commit.")
     private boolean check;
 
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "With --check, tests instead whether all nodes of ZONE may stop now.")
+    private @Nullable String zoneName;
+
     /** Without --check, a report of an unhealthy cluster is a success, unless no node contributed to it. */
     @Override
     public Integer call() throws IOException {
+        if (zoneName != null && !check) {
+            throw new IllegalArgumentException("--zone needs --check");
+        }
         ClusterStatus status = new AdminClient(readClusterFile()).getClusterStatus();
         if (json) {
             printJson(status);
         } else {
             getOutput().println(StatusReport.formatStatus(status));
         }
-        boolean ready = !status.hasProblemBesidesClientClaims() && !status.hasWarmingNode();
-        return status.shards().isEmpty() || (check && !ready) ? FAILURE : SUCCESS;
+        return status.shards().isEmpty() || (check && !isReady(status)) ? FAILURE : SUCCESS;
+    }
+
+    private boolean isReady(ClusterStatus status) {
+        if (zoneName == null) {
+            return !status.hasProblemBesidesClientClaims() && !status.hasWarmingNode();
+        }
+        ZoneSummary zone = status.zones().stream()
+                .filter(candidate -> candidate.name().equals(zoneName))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("--zone=" + zoneName + " is not one of the cluster's zones, "
+                                + status.zones().stream().map(ZoneSummary::name).toList()));
+        return zone.restartSafe()
+                && status.nodes().stream()
+                        .noneMatch(node -> node.warmingUp() && !zone.nodeIds().contains(node.nodeId()));
     }
 }

@@ -1,6 +1,9 @@
 package io.hotshard.cluster;
 
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -26,7 +29,33 @@ public record ReplicaLayout(List<Integer> shardOffsets, List<Integer> directoryO
         OffsetSelector selector = new OffsetSelector(ring);
         return new ReplicaLayout(
                 selector.selectOffsets(replicaCount),
-                selector.selectOffsets(Placement.countDirectoryReplicas(ring.size())));
+                spreadOverZones(
+                        ring.reversed(), selector.selectOffsets(Placement.countDirectoryReplicas(ring.size()))));
+    }
+
+    /** The directory has one rotation, so each of its offsets can advance to a node of an unused machine and a least used zone. */
+    private static List<Integer> spreadOverZones(List<NodeRecord> ring, List<Integer> idealOffsets) {
+        if (new ZoneSpread(idealOffsets.stream().map(ring::get).toList())
+                .findCriticalZone()
+                .isEmpty()) {
+            return idealOffsets;
+        }
+        List<Integer> offsets = new ArrayList<>();
+        for (int idealOffset : idealOffsets) {
+            List<NodeRecord> selectedNodes = offsets.stream().map(ring::get).toList();
+            ZoneSpread spread = new ZoneSpread(selectedNodes);
+            offsets.add(IntStream.range(0, ring.size())
+                    .mapToObj(distance -> (idealOffset + distance) % ring.size())
+                    .filter(offset -> !offsets.contains(offset))
+                    .min(Comparator.<Integer>comparingLong(offset -> selectedNodes.stream()
+                                    .filter(node -> node.machine()
+                                            .equals(ring.get(offset).machine()))
+                                    .count())
+                            .thenComparingInt(offset ->
+                                    spread.getNodeCount(ring.get(offset).zone())))
+                    .orElseThrow());
+        }
+        return offsets;
     }
 
     /** Returns whether this gives every shard replicaCount distinct nodes of nodeCount, and the directory at least one. */

@@ -396,6 +396,7 @@ public final class ShardReplica implements AutoCloseable {
                 resources.describeRefusal(),
                 store.getRows().getRowCount(),
                 store.getRows().getUsedBytes(),
+                resources.getSpareRowBytes(),
                 store.getResults().getMemoryBytes(),
                 log.getBytesAfter(log.getStartPosition().index()),
                 disk.getAbandonedSuffixNames(),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serving whether the replica leads and executes calls
  * @param writeRefusal why the replica refuses writes or its leader's checkpoint, or null if it does not
+ * @param spareRowMemoryBytes how far the rows can grow, within their own limit and the node's
  * @param abandonedLogFiles the files with possibly committed entries that the shard has resumed without
  * @param ranges null unless the replica is serving
  */
@@ -22,6 +23,7 @@ public record ShardStatus(
         @Nullable String writeRefusal,
         long rowCount,
         long rowMemoryBytes,
+        long spareRowMemoryBytes,
         long resultMemoryBytes,
         long logBytes,
         List<String> abandonedLogFiles,

@@ -145,6 +145,10 @@ final class Metrics {
         addGauge("follower_lag_entries", "The lag of the leader's slowest follower", Metrics::computeMaxLag);
         addGauge("rows", "Stored rows", ShardStatus::rowCount);
         addGauge("row_memory_bytes", "Memory of the rows", ShardStatus::rowMemoryBytes);
+        addGauge(
+                "spare_row_memory_bytes",
+                "The growth of the rows after which writes are refused",
+                ShardStatus::spareRowMemoryBytes);
         addGauge("result_memory_bytes", "Memory of the request results", ShardStatus::resultMemoryBytes);
         addGauge("log_bytes", "The size of the retained log", ShardStatus::logBytes);
     }

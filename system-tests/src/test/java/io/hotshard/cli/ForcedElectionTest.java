@@ -156,6 +156,7 @@ final class ForcedElectionTest {
                     status.verdict(),
                     Stream.concat(status.nodes().stream().limit(2), Stream.of(olderNode))
                             .toList(),
+                    status.zones(),
                     status.shards(),
                     status.directory(),
                     List.of(),

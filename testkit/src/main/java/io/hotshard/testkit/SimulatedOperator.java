@@ -162,7 +162,11 @@ final class SimulatedOperator {
         events.trace("the operator runs {}, perhaps on {}", action, node);
         switch (action) {
             case ADD_NODE -> addNextNode();
-            case REMOVE_NODE -> submitCommand(new Command.RemoveNode(removableNodeId));
+            case REMOVE_NODE ->
+                submitCommand(
+                        node.getNodeId() % 4 == 0
+                                ? new Command.CancelRemoval(removableNodeId)
+                                : new Command.RemoveNode(removableNodeId));
             case ISOLATE -> submitCommand(new Command.Isolate(drawPartition()));
             case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
             case PUT_SETTING ->

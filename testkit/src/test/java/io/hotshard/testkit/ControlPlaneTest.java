@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted scenarios of the agents, the controller and real replicas. */
 class ControlPlaneTest {
@@ -38,6 +41,37 @@ class ControlPlaneTest {
             test.events.runFor(40_000);
 
             assertEquals(ClusterState.INITIAL_VERSION, test.getState().getVersion());
+        }
+    }
+
+    @Test
+    void isolatesOnANodeThatHasYetToReport() {
+        try (ControlledCluster test = startCluster(3, 0)) {
+            test.getNode(1).crashProcess(false);
+            test.events.runFor(15_000);
+            String message = test.runCommand(0, new Command.Isolate(PARTITION)).getMessage();
+            assertTrue(message.endsWith("unresponsiveNodeIds=[1]"), message);
+
+            test.events.schedule(1_000 * EventQueue.MS, test.getNode(1)::startProcess);
+            assertNull(test.runCommand(0, new Command.Isolate(PARTITION)));
+            test.waitForState(state -> state.getOwner(HASH).dedicated(), TIMEOUT_MS);
+        }
+    }
+
+    /** The controller's view still has the zone's nodes, unless the controller was in that zone. */
+    @ParameterizedTest(name = "zoneIndex={0}")
+    @ValueSource(ints = {0, 1, 2})
+    void isolatesJustAfterTheLossOfAZone(int zoneIndex) {
+        try (ControlledCluster test = new ControlledCluster(1, 12, 0, 3, ControlOptions.createDefault(1L << 32))) {
+            test.waitUntilSettled();
+            test.cluster.getNodes().stream()
+                    .filter(node -> node.getNodeId() % 3 == zoneIndex)
+                    .forEach(SimulatedNode::destroyMachine);
+
+            assertNull(test.runCommand(zoneIndex + 1, new Command.Isolate(PARTITION)));
+            test.waitForState(state -> state.findIsolatingShard(HASH) != null, TIMEOUT_MS);
+            test.waitForState(state -> state.isPartitionPlaced(HASH), TIMEOUT_MS);
+            assertTrue(test.getState().getOwner(HASH).dedicated());
         }
     }
 

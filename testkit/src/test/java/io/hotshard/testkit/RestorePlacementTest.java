@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * A backup is restored into a cluster with equal nodes. In the source, reserved nodes 3 to 5 held two isolated partitions, and
@@ -42,9 +40,6 @@ final class RestorePlacementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore selects the nodes of a listed isolation without regard to its size",
-            withExceptions = AssertionFailedError.class)
     void restoresBackupOfNearlyFullNodes() throws IOException {
         assertBackupFits(220);
     }

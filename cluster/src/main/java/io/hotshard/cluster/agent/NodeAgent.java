@@ -158,7 +158,7 @@ public final class NodeAgent {
                 replicas.handleRemovalConfirmation(senderNodeId, confirmation.query());
             case CommandRequest request -> {
                 if (controller != null) {
-                    controller.handleCommand(senderNodeId, request);
+                    controller.handleCommand(senderNodeId, request, getTimeMs());
                 }
             }
             case CommandReply reply -> commands.handleReply(reply);

@@ -2,6 +2,7 @@ package io.hotshard.cluster.backup;
 
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
@@ -56,8 +57,17 @@ final class RestoreLayout {
         return generalShardIds.size() - listGeneralShardIds(state).size();
     }
 
-    boolean lacksDedicatedShard(ClusterState state) {
-        return !mapShards(state).keySet().containsAll(dedicatedShardIds);
+    /** Considers the backup's dedicated shards of at least minSizeBytes. */
+    boolean lacksDedicatedShard(ClusterState state, long minSizeBytes) {
+        Map<Integer, Integer> shardIdsByBackupShardId = mapShards(state);
+        return dedicatedShardIds.stream()
+                .anyMatch(shardId ->
+                        getSizeBytes(shardId) >= minSizeBytes && !shardIdsByBackupShardId.containsKey(shardId));
+    }
+
+    /** Returns the size of the backup's shard that has partition. */
+    long getOwnerSizeBytes(String partition) {
+        return getSizeBytes(owners.findShardId(Isolation.hashPartition(partition)));
     }
 
     /** Returns, by node ID, the bytes of the backup for which the node has a replica. */

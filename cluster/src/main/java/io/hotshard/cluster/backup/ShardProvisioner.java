@@ -52,11 +52,16 @@ final class ShardProvisioner {
                                         .filter(NodeRecord::acceptsGeneralShards)
                                         .count());
         if (layout.countMissingGeneralShards(environment.fetchState()) == 0) {
-            for (String partition : partitions) {
+            // The largest shard comes first, and each gets the emptiest nodes.
+            List<String> sortedPartitions = partitions.stream()
+                    .sorted(Comparator.comparingLong(layout::getOwnerSizeBytes).reversed())
+                    .toList();
+            for (String partition : sortedPartitions) {
+                addShards(true, state -> layout.lacksDedicatedShard(state, layout.getOwnerSizeBytes(partition) + 1));
                 progress.accept("Isolating " + partition);
                 runStep("the isolation of " + partition, () -> isolatePartition(partition));
             }
-            addShards(true, layout::lacksDedicatedShard);
+            addShards(true, state -> layout.lacksDedicatedShard(state, 0));
         }
     }
 
@@ -83,7 +88,8 @@ final class ShardProvisioner {
     private boolean isolatePartition(String partition) throws IOException {
         long hash = Isolation.hashPartition(partition);
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-            if (runCommand(new Command.Isolate(partition), state -> state.isPartitionPlaced(hash))
+            Command command = new Command.IsolateOnNodes(partition, sortNodeIdsBySize(environment.fetchState()));
+            if (runCommand(command, state -> state.isPartitionPlaced(hash))
                     .getOwner(hash)
                     .dedicated()) {
                 return true;

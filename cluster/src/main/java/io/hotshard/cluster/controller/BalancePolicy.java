@@ -33,11 +33,16 @@ final class BalancePolicy implements Policy {
             return;
         }
         NodeSelector selector = new NodeSelector(view, state);
-        List<ShardRecord> movableShards = findMovableShards(view, state);
+        List<ShardRecord> idleShards = findIdleShards(view, state);
+        List<ShardRecord> movableShards = idleShards.stream()
+                .filter(shard -> shard.isGeneral() && !view.wasRecentlyHot(shard.shardId()))
+                .toList();
         ReplicaBalancer replicas = new ReplicaBalancer(view, state, selector, movableShards);
         RangeBalancer ranges = new RangeBalancer(view, state, selector, movableShards);
-        ranges.foundShard(shardsPerNode)
-                .or(replicas::spreadOverZones)
+        new ZoneBalancer(view, state, selector)
+                .moveReplica(idleShards)
+                .or(replicas::relieveFullNode)
+                .or(() -> ranges.foundShard(shardsPerNode))
                 .or(replicas::moveReplica)
                 .or(replicas::moveLeader)
                 .or(ranges::moveRange)
@@ -50,16 +55,16 @@ final class BalancePolicy implements Policy {
                         <= state.getNodes().size() / NODES_PER_ADDITIONAL_OPERATION;
     }
 
-    private static List<ShardRecord> findMovableShards(ClusterView view, ClusterState state) {
+    /** Returns the healthy shards that take part in no operation. */
+    private static List<ShardRecord> findIdleShards(ClusterView view, ClusterState state) {
         Set<Integer> destinationShardIds = state.getDataShards().stream()
                 .map(ShardRecord::outgoingMove)
                 .filter(Objects::nonNull)
                 .map(ShardRange::shardId)
                 .collect(Collectors.toSet());
-        return state.getDataShards().stream()
-                .filter(shard -> shard.isGeneral() && !shard.hasOperation())
+        return state.getShards().stream()
+                .filter(shard -> !shard.hasOperation())
                 .filter(shard -> !destinationShardIds.contains(shard.shardId()))
-                .filter(shard -> !view.wasRecentlyHot(shard.shardId()))
                 .filter(shard -> view.isHealthy(shard.shardId()))
                 .toList();
     }

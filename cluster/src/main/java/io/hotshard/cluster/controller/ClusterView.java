@@ -115,6 +115,11 @@ public final class ClusterView {
         return nowMs - lastLiveTimesMs.getOrDefault(nodeId, nowMs);
     }
 
+    /** Returns whether a node is missing so briefly that the tree may only be routing around its ancestors. */
+    boolean isRerouting() {
+        return rerouting;
+    }
+
     /** Returns how long no node has appeared or disappeared. */
     long getLiveSetAgeMs() {
         return nowMs - liveSetChangeTimeMs;

@@ -10,7 +10,14 @@ import java.util.List;
 /** An operator's request to the controller. Repeating one has no further effect. */
 public sealed interface Command {
     Codec<Command> CODEC = new UnionCodec<>(List.of(
-            AddNode.class, RemoveNode.class, Isolate.class, EndIsolation.class, PutSetting.class, AddShard.class));
+            AddNode.class,
+            RemoveNode.class,
+            Isolate.class,
+            EndIsolation.class,
+            PutSetting.class,
+            AddShard.class,
+            CancelRemoval.class,
+            IsolateOnNodes.class));
 
     /** Adds node, whose ID must be the next unused one. */
     record AddNode(NodeRecord node) implements Command {}
@@ -18,8 +25,14 @@ public sealed interface Command {
     /** Moves the replicas of a node, live or not, to other nodes, and then removes it. */
     record RemoveNode(int nodeId) implements Command {}
 
+    /** Keeps a node whose removal has not finished. The replicas that are leaving it still do. */
+    record CancelRemoval(int nodeId) implements Command {}
+
     /** Gives a partition such as event:42 its own shard. */
     record Isolate(String partition) implements Command {}
+
+    /** Like {@link Isolate}, for a restore. Nodes are selected as for {@link AddShard}. */
+    record IsolateOnNodes(String partition, List<Integer> preferredNodeIds) implements Command {}
 
     /** Returns an isolated partition to a general shard. */
     record EndIsolation(String partition) implements Command {}
@@ -38,6 +51,10 @@ public sealed interface Command {
      */
     record AddShard(int shardId, boolean dedicated, List<Integer> preferredNodeIds, long backupBytes)
             implements Command {}
+
+    default boolean selectsNodes() {
+        return this instanceof Isolate || this instanceof IsolateOnNodes || this instanceof AddShard;
+    }
 
     default byte[] encodeBytes() {
         ByteWriter writer = new ByteWriter();

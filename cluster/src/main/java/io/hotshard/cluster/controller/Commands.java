@@ -2,11 +2,13 @@ package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,8 +33,11 @@ final class Commands {
         }
         switch (command) {
             case Command.AddNode(NodeRecord node) -> addNode(plan, node);
-            case Command.RemoveNode(int nodeId) -> removeNode(plan, nodeId);
-            case Command.Isolate(String partition) -> isolatePartition(view, plan, partition);
+            case Command.RemoveNode(int nodeId) -> removeNode(view, plan, nodeId);
+            case Command.CancelRemoval(int nodeId) -> cancelRemoval(plan, nodeId);
+            case Command.Isolate(String partition) -> isolatePartition(view, plan, partition, List.of());
+            case Command.IsolateOnNodes(String partition, List<Integer> nodeIds) ->
+                isolatePartition(view, plan, partition, nodeIds);
             case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
             case Command.PutSetting setting -> putSetting(view, plan, setting);
             case Command.AddShard shard -> addShard(view, plan, shard);
@@ -77,11 +82,27 @@ final class Commands {
         plan.putNode(node);
     }
 
-    private static void removeNode(Plan plan, int nodeId) {
+    private static NodeRecord requireNode(Plan plan, int nodeId) {
         NodeRecord node = plan.getState().findNode(nodeId);
         if (node == null) {
             throw new IllegalArgumentException("nodeId=" + nodeId + " is not a node of the cluster");
         }
+        return node;
+    }
+
+    private static void cancelRemoval(Plan plan, int nodeId) {
+        NodeRecord node = requireNode(plan, nodeId);
+        if (node.isRemoved()) {
+            throw new IllegalArgumentException(
+                    "the removal of nodeId=" + nodeId + " has finished; add the machine as a new node");
+        }
+        if (!node.isActive()) {
+            plan.putNode(node.withState(NodeRecord.State.ACTIVE));
+        }
+    }
+
+    private static void removeNode(ClusterView view, Plan plan, int nodeId) {
+        NodeRecord node = requireNode(plan, nodeId);
         if (!node.isActive()) {
             return;
         }
@@ -94,10 +115,37 @@ final class Commands {
             throw new IllegalArgumentException("without nodeId=" + nodeId + ", machineCount=" + machineCount
                     + " would be below replicaCount=" + replicaCount + "; add a node first");
         }
+        if (view.isLive(nodeId)) {
+            requireRoomForReplicas(view, trial, nodeId);
+        }
         plan.putNode(leavingNode);
     }
 
-    private static void isolatePartition(ClusterView view, Plan plan, String partition) {
+    /** Moves the replicas of leavingNodeId in trial. A node that has not reported may have room, so it prevents a refusal. */
+    private static void requireRoomForReplicas(ClusterView view, Plan trial, int leavingNodeId) {
+        for (ShardRecord shard : trial.getState().getShardsOnNode(leavingNodeId)) {
+            ClusterState state = trial.getState();
+            List<Integer> nodeIds = new ArrayList<>(shard.getDataNodeIds());
+            if (shard.isDirectory() || !nodeIds.removeIf(nodeId -> nodeId == leavingNodeId)) {
+                continue;
+            }
+            NodeSelector selector = new NodeSelector(view, state);
+            if (state.getNodes().stream()
+                    .filter(node -> node.acceptsShard(shard) && !nodeIds.contains(node.nodeId()))
+                    .allMatch(node -> selector.lacksRoom(node.nodeId(), shard))) {
+                throw new IllegalArgumentException("without nodeId=" + leavingNodeId
+                        + ", no node has the row memory and disk space for a replica of shardId=" + shard.shardId()
+                        + " with rowBytes=" + view.getLoad(shard.shardId()).rowBytes() + "; add a node first");
+            }
+            selector.selectNode(shard, nodeIds, _ -> true).ifPresent(nodeId -> {
+                nodeIds.add(nodeId);
+                trial.putShard(shard.withDataNodes(nodeIds));
+            });
+        }
+    }
+
+    private static void isolatePartition(
+            ClusterView view, Plan plan, String partition, List<Integer> preferredNodeIds) {
         Isolation isolation = new Isolation(partition, false);
         ShardRecord shard = plan.getState().findIsolatingShard(isolation.getHash());
         ShardRecord owner = plan.getState().getOwner(isolation.getHash());
@@ -114,9 +162,8 @@ final class Commands {
         } else if (owner.dedicated() && owner.isolation() == null) {
             // The partition's return is refused or unfinished. If a running move completes, the shard fetches it again.
             plan.putShard(owner.withIsolation(isolation));
-        } else if (!IsolationPolicy.startIsolation(view, plan, isolation, _ -> true)) {
-            throw new IllegalArgumentException("isolating " + partition + " needs live nodes with free memory on "
-                    + NodeSelector.getReplicationFactor(plan.getState()) + " machines");
+        } else if (!IsolationPolicy.startIsolation(view, plan, isolation, _ -> true, preferredNodeIds)) {
+            throw new InsufficientNodesException("isolating " + partition, view, plan.getState());
         }
     }
 
@@ -139,8 +186,7 @@ final class Commands {
         NodeSelector selector = new NodeSelector(view, plan.getState(), command.preferredNodeIds());
         List<Integer> nodeIds = selector.selectAllNodes(shard, _ -> true);
         if (nodeIds.isEmpty()) {
-            throw new IllegalArgumentException("a new shard needs live nodes with free memory on "
-                    + NodeSelector.getReplicationFactor(plan.getState()) + " machines");
+            throw new InsufficientNodesException("a new shard", view, plan.getState());
         }
         plan.putShard(shard.withReplicas(selector.createInitialVoters(nodeIds)));
     }

@@ -50,11 +50,14 @@ public final class Controller {
         void sendDirectoryFrame(byte[] frame);
     }
 
-    private record PendingCommand(int nodeId, long requestNumber, Command command) {}
+    private record PendingCommand(int nodeId, long requestNumber, Command command, long reportDeadlineMs) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
     private static final int MAX_PENDING_COMMANDS = 64;
     private static final long INITIAL_TERM = 1;
+
+    /** Enough for the tree to route around two levels of lost nodes, and less than a sender waits for its reply. */
+    private static final int MAX_REPORT_WAIT_INTERVALS = 7;
 
     private final Host host;
     private final ClusterState initialState;
@@ -124,10 +127,15 @@ public final class Controller {
     }
 
     /** The sender repeats a request until it has a reply, so one that cannot be handled now is dropped. */
-    public void handleCommand(int nodeId, CommandRequest request) {
-        if (pendingCommands.size() < MAX_PENDING_COMMANDS) {
-            pendingCommands.add(
-                    new PendingCommand(nodeId, request.requestNumber(), Command.decodeBytes(request.command())));
+    public void handleCommand(int nodeId, CommandRequest request, long nowMs) {
+        boolean repeated = pendingCommands.stream()
+                .anyMatch(pending -> pending.nodeId() == nodeId && pending.requestNumber() == request.requestNumber());
+        if (!repeated && pendingCommands.size() < MAX_PENDING_COMMANDS) {
+            pendingCommands.add(new PendingCommand(
+                    nodeId,
+                    request.requestNumber(),
+                    Command.decodeBytes(request.command()),
+                    nowMs + MAX_REPORT_WAIT_INTERVALS * options.pollIntervalMs()));
             inputChanged = true;
         }
     }
@@ -281,18 +289,30 @@ public final class Controller {
         boolean deferred = next != null
                 && (view.isRecovering() || Commands.awaitsRestartCheck(next.command(), view, plan))
                 && view.findUnresponsiveNodeIds(plan.getState()).isEmpty();
-        PendingCommand pending = deferred ? null : pendingCommands.poll();
-        if (pending == null) {
+        if (next == null || deferred || (view.isRerouting() && canAwaitReports(next, plan))) {
             return List.of();
         }
-        inputChanged = true;
+        List<PendingCommand> acceptedCommands = List.of(next);
         try {
-            Commands.applyCommand(pending.command(), view, plan);
-            return List.of(pending);
+            Commands.applyCommand(next.command(), view, plan);
         } catch (IllegalArgumentException e) {
-            sendReply(pending, plan.getState().getVersion(), e.getMessage());
-            return List.of();
+            if (e instanceof InsufficientNodesException && canAwaitReports(next, plan)) {
+                return List.of();
+            }
+            sendReply(next, plan.getState().getVersion(), e.getMessage());
+            acceptedCommands = List.of();
         }
+        pendingCommands.remove();
+        inputChanged = true;
+        return acceptedCommands;
+    }
+
+    /** A node that has just started, or whose parent in the tree has failed, is live but has yet to report. */
+    private boolean canAwaitReports(PendingCommand pending, Plan plan) {
+        return pending.command().selectsNodes()
+                && !view.isRecovering()
+                && view.getTimeMs() < pending.reportDeadlineMs()
+                && !view.findUnresponsiveNodeIds(plan.getState()).isEmpty();
     }
 
     private void storeChange(Change change, ClusterState newState, List<PendingCommand> commands, long nowMs) {

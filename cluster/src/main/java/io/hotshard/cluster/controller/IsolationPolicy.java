@@ -5,6 +5,7 @@ import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
@@ -27,9 +28,21 @@ final class IsolationPolicy implements Policy {
         }
     }
 
-    /** Dedicates a spare or a new shard to a partition, on nodes that pass filter. Returns false if there are none. */
+    /**
+     * Dedicates a spare or a new shard to a partition, on nodes that pass filter. Returns false if there are none, or if one
+     * zone would have their majority although three zones have live nodes.
+     */
     static boolean startIsolation(ClusterView view, Plan plan, Isolation isolation, Predicate<NodeRecord> filter) {
-        NodeSelector selector = new NodeSelector(view, plan.getState());
+        return startIsolation(view, plan, isolation, filter, List.of());
+    }
+
+    static boolean startIsolation(
+            ClusterView view,
+            Plan plan,
+            Isolation isolation,
+            Predicate<NodeRecord> filter,
+            List<Integer> preferredNodeIds) {
+        NodeSelector selector = new NodeSelector(view, plan.getState(), preferredNodeIds);
         ShardRecord spare = plan.getState().getDataShards().stream()
                 .filter(ShardRecord::isSpare)
                 // An abandoned shard has no voters, but the report of its former leader can still be in the view.
@@ -47,6 +60,10 @@ final class IsolationPolicy implements Policy {
         ShardRecord placed = spare != null
                 ? shard.withDataNodes(nodeIds)
                 : shard.withReplicas(selector.createInitialVoters(nodeIds));
+        if (new ZoneSpread(plan.getState(), nodeIds).findCriticalZone().isPresent()
+                && ZoneSpread.canSurviveZoneLoss(plan.getState(), placed, node -> view.isLive(node.nodeId()))) {
+            return false;
+        }
         plan.putShard(placed);
         return true;
     }

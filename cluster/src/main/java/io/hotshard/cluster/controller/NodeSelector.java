@@ -4,7 +4,9 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.cluster.tree.NodeReport;
+import io.hotshard.protocol.Directory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
 /** Knows what each node carries once the planned changes are done, and selects nodes for replicas. */
 final class NodeSelector {
     private static final double MAX_MEMORY_FRACTION = 0.9;
+    private static final double NEARLY_FULL_MEMORY_FRACTION = 0.8;
 
     /** The disk space for a replica, relative to its rows: its checkpoint, the next one, and its log and results. */
     private static final double DISK_BYTES_PER_ROW_BYTE = 2.5;
@@ -112,6 +115,24 @@ final class NodeSelector {
         return report != null && rowBytes[nodeId] + additionalBytes <= MAX_MEMORY_FRACTION * report.rowMemoryBytes();
     }
 
+    boolean isNearlyFull(int liveNodeId) {
+        return computeMemoryFraction(liveNodeId, 0) > NEARLY_FULL_MEMORY_FRACTION;
+    }
+
+    double computeMemoryFraction(int liveNodeId, long additionalBytes) {
+        return (double) (rowBytes[liveNodeId] + additionalBytes)
+                / view.getReport(liveNodeId).rowMemoryBytes();
+    }
+
+    /** Returns whether a live node lacks the memory or the disk space for a further replica of shard. */
+    boolean lacksRoom(int nodeId, ShardRecord shard) {
+        return view.isLive(nodeId)
+                && (isDiskFull(view, nodeId, shard)
+                        || !(shard.isDirectory()
+                                || hasMemory(
+                                        nodeId, view.getLoad(shard.shardId()).rowBytes())));
+    }
+
     /** Returns whether a live node has no room for even one checkpoint of shard. */
     static boolean isDiskFull(ClusterView view, int nodeId, ShardRecord shard) {
         NodeReport report = view.findReport(nodeId);
@@ -125,19 +146,15 @@ final class NodeSelector {
 
     private boolean canHost(NodeRecord node, ShardRecord shard) {
         int nodeId = node.nodeId();
-        if (!node.isActive()
+        if (!node.acceptsShard(shard)
                 || !view.isLive(nodeId)
-                || (node.reserved() && !shard.dedicated())
                 || shard.replicas().listArbiterHostIds().contains(nodeId)
                 || isDiskFull(view, nodeId, shard)) {
             return false;
         }
         // A node that has yet to delete a former replica could delete it after it has become a voter again.
         return shard.replicas().getNodeIds().contains(nodeId)
-                || (!view.getReport(nodeId).shardIds().contains(shard.shardId())
-                        && (shard.isDirectory()
-                                || hasMemory(
-                                        nodeId, view.getLoad(shard.shardId()).rowBytes())));
+                || (!view.getReport(nodeId).shardIds().contains(shard.shardId()) && !lacksRoom(nodeId, shard));
     }
 
     /** This is an estimate, so the node remains a last resort for a repair. */
@@ -165,11 +182,24 @@ final class NodeSelector {
                 .thenComparingLong(node -> rowBytes[node.nodeId()]);
     }
 
+    /** Among equal nodes, this spares the relays of sales, and gives the first replica the zone with the fewest sales' leaders. */
     private Comparator<NodeRecord> orderByActivity() {
+        Directory directory = state.getDirectory();
+        Set<Integer> relayNodeIds = directory.getSaleShardIds().stream()
+                .flatMap(shardId -> directory.getRelayNodeIds(shardId).stream())
+                .collect(Collectors.toSet());
+        ZoneSpread leaders = new ZoneSpread(
+                state,
+                state.getDataShards().stream()
+                        .filter(shard -> shard.isolation() != null)
+                        .map(shard -> shard.getDataNodeIds().getFirst())
+                        .toList());
         return Comparator.<NodeRecord, Boolean>comparing(node -> !node.reserved())
                 .thenComparingLong(node -> callsPerSecond[node.nodeId()])
                 .thenComparingInt(node -> leaderCounts[node.nodeId()])
-                .thenComparing(orderByReplicaCount());
+                .thenComparing(orderByReplicaCount())
+                .thenComparing(node -> relayNodeIds.contains(node.nodeId()))
+                .thenComparingInt(node -> leaders.getNodeCount(node.zone()));
     }
 
     private void addShard(ShardRecord shard) {

@@ -8,6 +8,7 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
+import java.util.Objects;
 
 /** Records what the shards and nodes have completed. */
 final class ProgressPolicy implements Policy {
@@ -46,9 +47,30 @@ final class ProgressPolicy implements Policy {
         if (!replicas.isStable() && leader != null && leader.membershipVersion() >= replicas.version()) {
             plan.putShard(shard.withReplicas(replicas.finishChange()));
         } else if (initialMs >= view.getOptions().repairDelayMs()) {
-            // The first election needs all initial voters. The shard holds nothing, so another one is created instead.
-            plan.putShard(ShardRecord.createSpare(shard.shardId(), ReplicaSet.createStable(List.of())));
+            abandonShard(plan, shard);
+        } else if (initialMs >= 0
+                && shard.isIsolatedByOperator()
+                && hasLostNode(view, shard)
+                && restartIsolation(view, new Plan(plan.getState()), shard)) {
+            restartIsolation(view, plan, shard);
         }
+    }
+
+    /** The first election needs all initial voters. The shard holds nothing, so another one is created instead. */
+    private static void abandonShard(Plan plan, ShardRecord shard) {
+        plan.putShard(ShardRecord.createSpare(shard.shardId(), ReplicaSet.createStable(List.of())));
+    }
+
+    /** An isolation can select a node that has just failed. Returns false if it finds no other nodes. */
+    private static boolean restartIsolation(ClusterView view, Plan plan, ShardRecord shard) {
+        abandonShard(plan, shard);
+        return IsolationPolicy.startIsolation(view, plan, Objects.requireNonNull(shard.isolation()), _ -> true);
+    }
+
+    private static boolean hasLostNode(ClusterView view, ShardRecord shard) {
+        return shard.getDataNodeIds().stream()
+                .anyMatch(nodeId -> view.getUnresponsiveDurationMs(nodeId)
+                        > view.getOptions().getChildTimeoutMs());
     }
 
     /**

@@ -3,6 +3,7 @@ package io.hotshard.cluster.controller;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,6 +19,8 @@ import java.util.stream.Stream;
 final class ReplicaBalancer {
     /** A step between two nodes must not just exchange their counts. */
     private static final int MIN_COUNT_DIFFERENCE = 2;
+
+    private static final double MIN_MEMORY_GAIN_FRACTION = 0.1;
 
     private final ClusterView view;
     private final ClusterState state;
@@ -35,15 +39,29 @@ final class ReplicaBalancer {
                 .toList();
     }
 
-    /** Moves a replica to a zone that its shard does not use, as after the return of a zone. */
-    Optional<ShardRecord> spreadOverZones() {
-        long zoneCount = countZones(nodeIds);
-        return movableShards.stream()
-                .filter(shard -> countZones(shard.getDataNodeIds())
-                        < Math.min(zoneCount, shard.getDataNodeIds().size()))
-                .flatMap(shard -> shard.getDataNodeIds().reversed().stream()
-                        .flatMap(nodeId -> replaceVoter(shard, nodeId, selector.getReplicaCount(nodeId), 1).stream()))
+    /**
+     * Moves a replica from a nearly full node to one with fewer replicas and less data. Such a node has no room for a new
+     * shard, or for the copy that a range move makes, so only this step lets added nodes relieve it.
+     */
+    Optional<ShardRecord> relieveFullNode() {
+        return nodeIds.stream()
+                .filter(selector::isNearlyFull)
+                .flatMap(nodeId -> relieveNode(
+                        nodeId,
+                        (shard, otherId) -> selector.getReplicaCount(otherId) < selector.getReplicaCount(nodeId)
+                                && lowersPeakMemory(
+                                        nodeId,
+                                        otherId,
+                                        view.getLoad(shard.shardId()).rowBytes()))
+                        .stream())
                 .findFirst();
+    }
+
+    /** The margin keeps small changes of size from reversing a move. */
+    private boolean lowersPeakMemory(int sourceNodeId, int destinationNodeId, long rowBytes) {
+        return rowBytes > 0
+                && selector.computeMemoryFraction(destinationNodeId, rowBytes) + MIN_MEMORY_GAIN_FRACTION
+                        < selector.computeMemoryFraction(sourceNodeId, 0);
     }
 
     /** Relieves a node that has more replicas than one shard per node would give it. */
@@ -54,7 +72,11 @@ final class ReplicaBalancer {
         return nodeIds.stream()
                 .filter(nodeId -> selector.getReplicaCount(nodeId) >= minSourceCount)
                 .sorted(Comparator.comparingInt(selector::getReplicaCount).reversed())
-                .flatMap(nodeId -> relieveNode(nodeId).stream())
+                .flatMap(nodeId -> relieveNode(
+                        nodeId,
+                        (_, otherId) -> selector.getReplicaCount(otherId)
+                                <= selector.getReplicaCount(nodeId) - MIN_COUNT_DIFFERENCE)
+                        .stream())
                 .findFirst();
     }
 
@@ -68,29 +90,31 @@ final class ReplicaBalancer {
                 .findFirst();
     }
 
-    private Optional<ShardRecord> relieveNode(int nodeId) {
-        int maxReplicaCount = selector.getReplicaCount(nodeId) - MIN_COUNT_DIFFERENCE;
+    private Optional<ShardRecord> relieveNode(int nodeId, BiPredicate<ShardRecord, Integer> isDestination) {
         return movableShards.stream()
                 .filter(shard -> shard.getDataNodeIds().contains(nodeId))
                 .sorted(Comparator.comparing(shard -> shard.getDataNodeIds().getFirst() == nodeId))
-                .flatMap(shard -> replaceVoter(shard, nodeId, maxReplicaCount, 0).stream())
+                .flatMap(shard -> replaceReplica(shard, nodeId, isDestination).stream())
                 .findFirst();
     }
 
-    private Optional<ShardRecord> replaceVoter(ShardRecord shard, int oldNodeId, int maxReplicaCount, int minZoneGain) {
+    private Optional<ShardRecord> replaceReplica(
+            ShardRecord shard, int oldNodeId, BiPredicate<ShardRecord, Integer> isDestination) {
         List<Integer> keptNodeIds = shard.getDataNodeIds().stream()
                 .filter(nodeId -> nodeId != oldNodeId)
                 .toList();
+        ZoneSpread keptSpread = new ZoneSpread(state, keptNodeIds);
+        int maxZoneUseCount = keptSpread.getNodeCount(state.getNode(oldNodeId).zone());
         return selector.selectNode(
                         shard,
                         keptNodeIds,
                         node -> node.nodeId() != oldNodeId
+                                && keptSpread.getNodeCount(node.zone()) <= maxZoneUseCount
                                 && !NodeSelector.lacksDiskSpace(view, node, shard)
-                                && selector.getReplicaCount(node.nodeId()) <= maxReplicaCount)
+                                && isDestination.test(shard, node.nodeId()))
                 .map(newNodeId -> shard.getDataNodeIds().stream()
                         .map(nodeId -> nodeId == oldNodeId ? newNodeId : nodeId)
                         .toList())
-                .filter(voterNodeIds -> countZones(voterNodeIds) >= countZones(shard.getDataNodeIds()) + minZoneGain)
                 .map(shard::withDataNodes);
     }
 
@@ -124,13 +148,5 @@ final class ReplicaBalancer {
         return shard.withDataNodes(Stream.concat(Stream.of(nodeId), shard.getDataNodeIds().stream())
                 .distinct()
                 .toList());
-    }
-
-    private long countZones(List<Integer> memberNodeIds) {
-        return memberNodeIds.stream()
-                .map(state::getNode)
-                .map(NodeRecord::zone)
-                .distinct()
-                .count();
     }
 }

@@ -173,7 +173,7 @@ public final class ClusterState {
         return new StateDelta(
                 records.baseVersion(),
                 records.version(),
-                nodes.selectNewerValues(records.nodes(), Comparator.comparing(NodeRecord::state)),
+                nodes.selectNewerValues(records.nodes(), Comparator.comparing(NodeRecord::isRemoved)),
                 shards.selectNewerValues(
                         records.shards(), Comparator.comparing(ShardRecord::replicas, ReplicaSet.CHANGE_ORDER)),
                 settings.selectNewerValues(records.settings(), Comparator.comparingLong(SettingRecord::version)));

@@ -15,7 +15,7 @@ public record NodeRecord(
     /** Keeps the directory's content within the size of one result. */
     public static final int MAX_COUNT = 4096;
 
-    /** A node passes through these in order. */
+    /** A node passes through these in order, unless its removal is cancelled. */
     public enum State {
         ACTIVE,
         /** Its replicas are being moved to other nodes. */
@@ -34,6 +34,10 @@ public record NodeRecord(
     /** Returns whether the node can receive replicas of any shard. */
     public boolean acceptsGeneralShards() {
         return isActive() && !reserved;
+    }
+
+    public boolean acceptsShard(ShardRecord shard) {
+        return isActive() && (!reserved || shard.dedicated());
     }
 
     /** Returns the zone that the operator has named, or {@link NodeZones#UNNAMED}. */

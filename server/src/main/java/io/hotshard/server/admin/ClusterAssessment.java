@@ -11,6 +11,7 @@ import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,8 @@ final class ClusterAssessment {
                     .map(new OwnershipAssessment(state, leaders)::addProblem)
                     .toList();
         }
+        ZoneAssessment zones = new ZoneAssessment(state);
+        shardSummaries = shardSummaries.stream().map(zones::addProblem).toList();
         List<String> quarantines = reportsByNodeId.values().stream()
                 .flatMap(report -> report.quarantines().stream())
                 .distinct()
@@ -76,6 +79,7 @@ final class ClusterAssessment {
                         .filter(node -> !node.isRemoved())
                         .map(this::summarizeNode)
                         .toList(),
+                zones.summarizeZones(this::findDependentShardIds),
                 shardSummaries.subList(0, shardSummaries.size() - 1),
                 shardSummaries.getLast(),
                 histories.listConflicts(),
@@ -98,12 +102,39 @@ final class ClusterAssessment {
                 .toList();
     }
 
-    private NodeSummary summarizeNode(NodeRecord node) {
-        List<Integer> dependentShardIds = state.getShardsOnNode(node.nodeId()).stream()
+    private List<Integer> findDependentShardIds(List<Integer> nodeIds) {
+        return state.getShards().stream()
+                .filter(shard -> !Collections.disjoint(shard.replicas().listMemberNodeIds(), nodeIds))
                 .map(ShardRecord::shardId)
-                .filter(shardId ->
-                        !Objects.requireNonNull(shardsById.get(shardId)).survivesRestart(node.nodeId()))
+                .filter(shardId -> !getShard(shardId).survivesRestart(nodeIds))
                 .toList();
+    }
+
+    private ShardAssessment getShard(int shardId) {
+        return Objects.requireNonNull(shardsById.get(shardId));
+    }
+
+    /** The controller starts every possible change at once, up to a limit, so without any change nothing else is possible. */
+    private String describeRemovalObstacle(int nodeId) {
+        List<Integer> shardIds = state.getShardsWithMember(nodeId).stream()
+                .map(ShardRecord::shardId)
+                .toList();
+        List<Integer> leaderlessShardIds = shardIds.stream()
+                .filter(shardId -> getShard(shardId).findLeader().isEmpty())
+                .toList();
+        if (!leaderlessShardIds.isEmpty()) {
+            return ", which waits until shards " + leaderlessShardIds + " have a leader";
+        }
+        return shardIds.isEmpty()
+                        || state.getShards().stream()
+                                .anyMatch(shard -> !shard.replicas().isStable())
+                ? ""
+                : ", but no other live node has the row memory and disk space for shards " + shardIds
+                        + "; start or add a node, or run 'hotshard remove-node --cancel --node " + nodeId + "'";
+    }
+
+    private NodeSummary summarizeNode(NodeRecord node) {
+        List<Integer> dependentShardIds = findDependentShardIds(List.of(node.nodeId()));
         String error = errorsByNodeId.get(node.nodeId());
         NodeStatus report = reportsByNodeId.get(node.nodeId());
         return new NodeSummary(
@@ -135,7 +166,8 @@ final class ClusterAssessment {
         }
         state.getNodes().stream()
                 .filter(node -> node.state() == NodeRecord.State.LEAVING)
-                .forEach(node -> operations.add("removing node " + node.nodeId()));
+                .forEach(node ->
+                        operations.add("removing node " + node.nodeId() + describeRemovalObstacle(node.nodeId())));
         for (ShardRecord shard : state.getShards()) {
             String name = StatusReport.formatShardName(shard.shardId());
             if (!shard.replicas().isStable()) {

@@ -45,7 +45,12 @@ public final class ClusterResizer {
     /** Returns once no shard has a replica on the node, which may be running or not. */
     public void removeNode(int nodeId, Duration timeout) throws IOException {
         ClusterState finalState = admin.runCommand(
-                new Command.RemoveNode(nodeId), state -> state.getNode(nodeId).isRemoved(), timeout);
+                new Command.RemoveNode(nodeId),
+                state -> state.getNode(nodeId).state() != NodeRecord.State.LEAVING,
+                timeout);
+        if (!finalState.getNode(nodeId).isRemoved()) {
+            throw new IOException("the removal of nodeId=" + nodeId + " was cancelled");
+        }
         NodeIssuer.updateClusterFiles(clusterFilePath, file -> omitRemovedNodes(file, finalState));
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a cluster, combined from the reports of its nodes.
  *
+ * @param zones the zones that the operator has named
  * @param shards indexed by shard ID; empty if no node is reachable
  * @param directory the shard that stores the placement; null if no node is reachable
  * @param historyConflicts the shards that have a leader, but need a recovery
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
         Verdict verdict,
         List<NodeSummary> nodes,
+        List<ZoneSummary> zones,
         List<ShardSummary> shards,
         @Nullable ShardSummary directory,
         List<HistoryConflict> historyConflicts,
@@ -163,6 +165,14 @@ public record ClusterStatus(
             @Nullable Integer leaderNodeId,
             HotPartition.@Nullable Replies replies,
             @Nullable Long shardRefusalsPerSecond) {}
+
+    /** One zone. dependentShardIds would have no working majority if all of nodeIds stopped. */
+    public record ZoneSummary(String name, List<Integer> nodeIds, List<Integer> dependentShardIds) {
+        @JsonProperty
+        public boolean restartSafe() {
+            return dependentShardIds.isEmpty();
+        }
+    }
 
     /** shardId has lost committed history on which dependentShardIds depend, or that a witness has recorded. */
     public record HistoryConflict(int shardId, List<Integer> dependentShardIds) {}

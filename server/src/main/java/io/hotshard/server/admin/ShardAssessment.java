@@ -59,9 +59,10 @@ final class ShardAssessment {
         return Optional.ofNullable(leader);
     }
 
-    /** Returns whether the shard keeps a quorum while nodeId restarts and is unverified. */
-    boolean survivesRestart(int nodeId) {
-        return hasConnectedMajority(selectNodeIds(replica -> replica.nodeId() != nodeId && canCarryQuorum(replica)));
+    /** Returns whether the shard keeps a quorum while nodeIds restart and are unverified. */
+    boolean survivesRestart(List<Integer> nodeIds) {
+        return hasConnectedMajority(
+                selectNodeIds(replica -> !nodeIds.contains(replica.nodeId()) && canCarryQuorum(replica)));
     }
 
     /** Returns whether some subset of nodeIds has only members that are connected to a majority within that subset. */

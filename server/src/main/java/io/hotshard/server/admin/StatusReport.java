@@ -6,6 +6,7 @@ import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.ClusterStatus.ZoneSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats a cluster's status for a terminal. */
 public final class StatusReport {
     private static final String NODE_ROW = "%-5s %-24s %-12s %-8s %s";
+    private static final String ZONE_ROW = "%-16s %-6s %s";
     private static final String HOT_PARTITION_ROW = "%-30s %-6s %-7s %9s %9s %11s %9s %7s %7s";
     private static final String SHARD_ROW = "%-8s %-7s %-6s %-12s %-7s %s";
 
@@ -42,6 +44,14 @@ public final class StatusReport {
         lines.add("");
         lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "VERSION", "RESTART"));
         status.nodes().forEach(node -> lines.add(formatNode(node)));
+        if (!status.zones().isEmpty()) {
+            lines.add("");
+            lines.add(ZONE_ROW.formatted("ZONE", "NODES", "RESTART"));
+            for (ZoneSummary zone : status.zones()) {
+                lines.add(ZONE_ROW.formatted(
+                        zone.name(), zone.nodeIds().size(), formatRestart(zone.dependentShardIds())));
+            }
+        }
         if (!status.shards().isEmpty()) {
             lines.add("");
             lines.add(SHARD_ROW.formatted("SHARD", "LEADER", "TERM", "ROWS", "QUEUED", "REPLICAS"));
@@ -117,11 +127,15 @@ public final class StatusReport {
         if (!node.reachable()) {
             return NODE_ROW.formatted(node.nodeId(), node.address(), "unreachable", "-", "- (" + node.error() + ")");
         }
-        String restart = node.restartSafe()
-                ? "safe"
-                : "NOT safe: shards " + node.dependentShardIds() + " have no working majority without it";
+        String restart = formatRestart(node.dependentShardIds());
         String state = node.warmingUp() ? "warming up" : node.reserved() ? "up, reserved" : "up";
         return NODE_ROW.formatted(node.nodeId(), node.address(), state, node.applicationVersion(), restart);
+    }
+
+    private static String formatRestart(List<Integer> dependentShardIds) {
+        return dependentShardIds.isEmpty()
+                ? "safe"
+                : "NOT safe: shards " + dependentShardIds + " have no working majority without it";
     }
 
     private static String formatShard(ShardSummary shard) {

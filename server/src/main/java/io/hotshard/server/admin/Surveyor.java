@@ -97,6 +97,7 @@ final class Surveyor {
                             Verdict.UNKNOWN,
                             nodes,
                             List.of(),
+                            List.of(),
                             null,
                             List.of(),
                             List.of(),

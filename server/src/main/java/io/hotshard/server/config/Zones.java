@@ -3,7 +3,7 @@ package io.hotshard.server.config;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.directory.ShardRecord;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,17 +34,16 @@ public final class Zones {
                 .toList();
     }
 
-    /** Returns the shards that lose their majority if one zone fails. */
+    /** Returns the shards, the directory included, that initially lose their majority if one zone fails. */
     public static List<Integer> findExposedShardIds(ClusterConfig cluster) {
-        Directory directory = cluster.createInitialState().getDirectory();
-        int toleratedFailureCount = (cluster.replicaCount() - 1) / 2;
-        return IntStream.range(0, cluster.shardCount())
-                .filter(shardId -> directory.getReplicaNodeIds(shardId).stream()
+        return cluster.createInitialState().getShards().stream()
+                .filter(shard -> shard.getDataNodeIds().stream()
                         .collect(groupingBy(nodeId -> getZone(cluster.nodes().get(nodeId)), counting()))
                         .values()
                         .stream()
-                        .anyMatch(replicaCount -> replicaCount > toleratedFailureCount))
-                .boxed()
+                        .anyMatch(replicaCount ->
+                                2 * replicaCount >= shard.getDataNodeIds().size()))
+                .map(ShardRecord::shardId)
                 .toList();
     }
 

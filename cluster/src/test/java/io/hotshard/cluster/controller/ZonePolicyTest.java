@@ -1,0 +1,137 @@
+package io.hotshard.cluster.controller;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ZonePolicyTest {
+    private static final String PARTITION = "event:1";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabcaba", "abcababa", "abcabcaaaaaa", "aaaabbbccc", "abcabcabcabcabcabca"})
+    void spreadsAllShardsOverUnequalZones(String zones) {
+        PolicyModel model = createModel(zones, "");
+        assertEquals(Optional.empty(), findCriticalZone(model, model.state.getShard(DirectoryShard.SHARD_ID)));
+        model.runFor(60);
+        assertSpreadAndSettled(model);
+    }
+
+    @Test
+    void returnsHotIsolatedShardAndDirectoryToThreeZonesWithoutMovingTheLeader() {
+        PolicyModel model = createModel("abc".repeat(3), "abc");
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(10);
+        model.hotPartition = PARTITION;
+        List<Integer> lostNodeIds = List.of(2, 5, 8, 11);
+        model.deadNodeIds.addAll(lostNodeIds);
+        model.runFor(1);
+        lostNodeIds.forEach(nodeId -> model.applyCommand(new Command.RemoveNode(nodeId)));
+        model.runFor(30);
+        assertTrue(findCriticalZone(model, getOwner(model, PARTITION)).isPresent());
+
+        for (int nodeId = 12; nodeId < 16; nodeId++) {
+            model.applyCommand(new Command.AddNode(createNode(nodeId, 'c', nodeId == 15)));
+        }
+        model.runFor(120);
+        assertSpreadAndSettled(model);
+        assertEquals(List.of(9, 10, 15), getOwner(model, PARTITION).getDataNodeIds());
+    }
+
+    @Test
+    void isolatesInTwoZonesOnlyWhileTheThirdIsDown() {
+        PolicyModel model = createModel("abc".repeat(2), "");
+        List.of(2, 5).forEach(nodeId -> model.usableDiskBytesByNodeId.put(nodeId, 0L));
+        model.runFor(1);
+        assertThrows(InsufficientNodesException.class, () -> model.applyCommand(new Command.Isolate(PARTITION)));
+
+        model.usableDiskBytesByNodeId.clear();
+        model.deadNodeIds.addAll(List.of(2, 5));
+        model.runFor(1);
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(5);
+        assertTrue(getOwner(model, PARTITION).dedicated());
+
+        model.deadNodeIds.clear();
+        model.runFor(30);
+        assertSpreadAndSettled(model);
+    }
+
+    @Test
+    void reservesEqualNumbersOfNodesAndRelaysInEachZone() {
+        PolicyModel model = createModel("abc".repeat(3), "a".repeat(8) + "b".repeat(8) + "c".repeat(8));
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(10);
+        List<Integer> relayNodeIds = model.state
+                .getDirectory()
+                .getRelayNodeIds(getOwner(model, PARTITION).shardId());
+        Set<Integer> saleNodeIds = SaleNodes.selectNodeIds(model.state);
+        assertTrue(saleNodeIds.containsAll(relayNodeIds));
+        for (String zone : List.of("a", "b", "c")) {
+            int relayCount = new ZoneSpread(model.state, relayNodeIds).getNodeCount(zone);
+            assertEquals(relayNodeIds.size() / 3.0, relayCount, 0.7);
+            assertEquals(relayCount + 2, new ZoneSpread(model.state, List.copyOf(saleNodeIds)).getNodeCount(zone));
+        }
+    }
+
+    @Test
+    void leadsThreeSalesFromThreeZones() {
+        PolicyModel model = createModel("abc".repeat(3), "abc".repeat(3));
+        Set<String> leaderZones = new HashSet<>();
+        for (String partition : List.of("event:1", "event:2", "event:3")) {
+            model.applyCommand(new Command.Isolate(partition));
+            model.runFor(10);
+            leaderZones.add(model.state
+                    .getNode(getOwner(model, partition).getDataNodeIds().getFirst())
+                    .zone());
+        }
+        assertEquals(Set.of("a", "b", "c"), leaderZones);
+    }
+
+    private static void assertSpreadAndSettled(PolicyModel model) {
+        model.state
+                .getShards()
+                .forEach(shard -> assertEquals(Optional.empty(), findCriticalZone(model, shard), shard::toString));
+        long version = model.state.getVersion();
+        model.runFor(120);
+        assertEquals(version, model.state.getVersion());
+    }
+
+    private static Optional<String> findCriticalZone(PolicyModel model, ShardRecord shard) {
+        return new ZoneSpread(model.state, shard.getDataNodeIds()).findCriticalZone();
+    }
+
+    private static ShardRecord getOwner(PolicyModel model, String partition) {
+        return model.state.getOwner(Isolation.hashPartition(partition));
+    }
+
+    /** Each character is the zone of one node. */
+    private static PolicyModel createModel(String generalZones, String reservedZones) {
+        String zones = generalZones + reservedZones;
+        PolicyModel model = new PolicyModel(
+                IntStream.range(0, zones.length())
+                        .mapToObj(nodeId -> createNode(nodeId, zones.charAt(nodeId), nodeId >= generalZones.length()))
+                        .toList(),
+                generalZones.length());
+        model.runFor(1);
+        return model;
+    }
+
+    private static NodeRecord createNode(int nodeId, char zone, boolean reserved) {
+        return new NodeRecord(
+                nodeId, "m" + nodeId + ":1", "", "m" + nodeId, String.valueOf(zone), reserved, NodeRecord.State.ACTIVE);
+    }
+}
