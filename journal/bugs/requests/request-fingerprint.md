@@ -7,7 +7,7 @@ request ID, got the first result and not `REQUEST_ID_CONFLICT`. It had no effect
 
 **Cause.** A stored result kept only 32 bits of its call.
 
-**Fix** (`Fingerprinter`). It keeps 63 bits: the earlier 32, and 31 of a CRC with another polynomial. The remaining bit is always set. It
+**Fix** (now `LegacyFingerprints`). It keeps 63 bits: the earlier 32, and 31 of a CRC with another polynomial. The remaining bit is always set. It
 lies where an earlier result has the first byte of its reply, which is 0 or 1, so results of both forms can share a file.
 
 **Cost.** 4 more bytes for each result and each lookup, and a second checksum for each call. Results that a1e7bf5d stored keep their 32 bits

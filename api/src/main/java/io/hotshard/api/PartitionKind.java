@@ -1,5 +1,7 @@
 package io.hotshard.api;
 
+import static io.hotshard.api.codec.BitMixer.mixBits;
+
 /**
  * A family of partitions, such as {@code event} in {@code event:42}.
  *
@@ -37,13 +39,6 @@ public final class PartitionKind {
     /** Returns the name of a partition of this kind, such as event:42. */
     public String formatPartition(long partitionHash) {
         return name + ":" + getPartitionId(partitionHash);
-    }
-
-    /** The 64-bit finalizer of MurmurHash3. */
-    private static long mixBits(long bits) {
-        bits = (bits ^ (bits >>> 33)) * 0xFF51AFD7ED558CCDL;
-        bits = (bits ^ (bits >>> 33)) * 0xC4CEB9FE1A85EC53L;
-        return bits ^ (bits >>> 33);
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private final Class<V> valueType;
     private final List<Enum<?>> rejections;
     private final Codec<A> argumentCodec;
+    private final boolean hasArrayArguments;
     private final Codec<Result<V>> resultCodec;
     private final PartitionKind homeKind;
     private final ToLongFunction<A> homeSelector;
@@ -57,6 +58,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.valueType = builder.valueType;
         this.rejections = List.of(builder.rejections);
         this.argumentCodec = Codecs.getArgumentCodec(argumentType);
+        this.hasArrayArguments = RecordSchema.getSchema(argumentType).hasArrays();
         this.resultCodec = new ResultCodec<>(valueType, builder.rejections);
         this.homeKind = builder.homeKind;
         this.homeSelector = builder.homeSelector;
@@ -97,6 +99,11 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     /** Returns a codec that rejects truncated arguments and trailing bytes other than zero. */
     public Codec<A> getArgumentCodec() {
         return argumentCodec;
+    }
+
+    /** Returns whether decoded arguments can hold an array. All their other parts are immutable. */
+    public boolean hasArrayArguments() {
+        return hasArrayArguments;
     }
 
     public Codec<Result<V>> getResultCodec() {

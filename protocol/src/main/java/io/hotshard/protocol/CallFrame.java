@@ -41,7 +41,7 @@ public final class CallFrame {
     public static final long PROBE_HOLD_NS = 250_000_000;
 
     /**
-     * Names no function. Its arguments are {@link Fingerprinter fingerprints} of 8 bytes each. The reply is the result that a
+     * Names no function. Its arguments are legacy fingerprints of 8 bytes each. The reply is the result that a
      * release without home records has stored for the request, REQUEST_ID_CONFLICT if that has none of the fingerprints, or
      * UNKNOWN_FUNCTION if there is none.
      */
@@ -70,6 +70,10 @@ public final class CallFrame {
     private static final int FUNCTION_ID_OFFSET = 12;
     private static final int REQUEST_ID_OFFSET = 16;
     private static final int LENGTH_OFFSET = 32;
+
+    private static final int CACHE_LINE_BYTES = 64;
+    /** About one quantum of short calls. */
+    private static final int PREFETCH_BYTES = 32 * CACHE_LINE_BYTES;
 
     private static final int PROBE_TIMEOUT_MS = 1_000;
     private static final int MIN_CALL_BYTES = LENGTH_OFFSET + 1;
@@ -100,6 +104,7 @@ public final class CallFrame {
     private int runOffset;
 
     private @Nullable HistoryPosition runPosition;
+    private int prefetchedOffset;
 
     /** Indexes the calls, so that another thread can skip over them without loading them. A malformed frame throws. */
     public CallFrame(byte[] frame) {
@@ -284,6 +289,20 @@ public final class CallFrame {
     public void readNextCall() {
         callOffset = nextCallOffset;
         nextCallOffset = callOffsets[++callIndex + 1];
+    }
+
+    /** Loads the next calls into the processor's cache, unless it has done so. The caller must store the meaningless result. */
+    public int prefetchCalls() {
+        return nextCallOffset > prefetchedOffset ? loadLines() : 0;
+    }
+
+    private int loadLines() {
+        prefetchedOffset = Math.min(callOffset + PREFETCH_BYTES, callsEndOffset);
+        int sum = frame[prefetchedOffset - 1];
+        for (int offset = callOffset; offset < prefetchedOffset; offset += CACHE_LINE_BYTES) {
+            sum += frame[offset];
+        }
+        return sum;
     }
 
     private int findCallEnd(int offset) {

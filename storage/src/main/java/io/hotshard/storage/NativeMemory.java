@@ -95,6 +95,18 @@ public final class NativeMemory {
         return sum;
     }
 
+    /**
+     * Loads the cache line of each of the first count addresses. The loop is so short that the processor's reorder buffer
+     * holds dozens of its misses. The caller must store the result.
+     */
+    public static int prefetchAddresses(long[] addresses, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getUnsignedByte(addresses[index]);
+        }
+        return sum;
+    }
+
     /** The ranges can overlap. */
     public static void copyBytes(long sourceAddress, long targetAddress, long byteCount) {
         if (HAS_UNSAFE) {

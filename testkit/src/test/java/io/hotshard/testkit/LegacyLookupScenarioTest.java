@@ -16,7 +16,7 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.FunctionCall;
-import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.TallyApplication.Entry;
 import io.hotshard.testkit.TallyApplication.RawEntry;
@@ -187,8 +187,8 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     private Object fetchLegacyResult(long amount) {
         ByteWriter arguments = new ByteWriter();
         ADD_RAW_ENTRY.getArgumentCodec().encode(new RawEntry(TallyCluster.ENTRY_ID, amount), arguments);
-        long fingerprint = new Fingerprinter()
-                .computeFingerprint(ADD_RAW_ENTRY.getId(), arguments.getArray(), 0, arguments.getLength());
+        long fingerprint =
+                Fingerprints.computeFingerprint(ADD_RAW_ENTRY.getId(), arguments.getArray(), 0, arguments.getLength());
         EncodedCall lookup = EncodedCall.createLegacyLookup(
                 TallyApplication.KIND.hashPartition(TallyCluster.ENTRY_ID), List.of(0L, fingerprint));
         CompletableFuture<Result<Tally>> reply = new CompletableFuture<>();

@@ -60,7 +60,7 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         return types;
     }
 
-    boolean hasArrays() {
+    public boolean hasArrays() {
         for (Component component : components) {
             if (component.type().hasArrays()) {
                 return true;

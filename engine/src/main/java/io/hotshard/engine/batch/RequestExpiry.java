@@ -37,6 +37,11 @@ final class RequestExpiry {
     private long floorMs;
     private long formerFloorMs = NO_FLOOR;
     private TimestampSet usedTimestamps = TimestampSet.EMPTY;
+    /** The timestamps from this one up to knownUsedEndMs are in usedTimestamps. That spares most results a search. */
+    private long knownUsedStartMs;
+
+    private long knownUsedEndMs;
+
     private TimestampSet expiredTimestamps = TimestampSet.EMPTY;
     /** Whether the shard has batches of system schema 2 or earlier, and no estimate of their timestamps yet. */
     private boolean needsEstimate;
@@ -137,6 +142,7 @@ final class RequestExpiry {
         long endMs = getFirstUnexpiredMs();
         if (startMs < endMs) {
             usedTimestamps = usedTimestamps.withoutInterval(startMs, endMs);
+            knownUsedEndMs = 0;
             expiredTimestamps = expiredTimestamps.withoutInterval(startMs, endMs);
             formerFloorMs = NO_FLOOR;
             hasChanges = true;
@@ -192,10 +198,19 @@ final class RequestExpiry {
             raiseFloor(Math.min(maxJumpFloorMs, timestampMs - retentionMs));
             maxJumpFloorMs = NO_FLOOR;
         }
+        if (timestampMs < knownUsedStartMs || timestampMs >= knownUsedEndMs) {
+            markUsed(timestampMs);
+        }
+    }
+
+    private void markUsed(long timestampMs) {
         if (!usedTimestamps.containsTimestamp(timestampMs)) {
             usedTimestamps = addTimestamp(usedTimestamps, timestampMs, Long.MAX_VALUE);
             hasChanges = true;
         }
+        TimestampSet.Interval latest = usedTimestamps.intervals().getLast();
+        knownUsedStartMs = latest.startMs();
+        knownUsedEndMs = latest.endMs();
     }
 
     boolean isExpired(long timestampMs) {

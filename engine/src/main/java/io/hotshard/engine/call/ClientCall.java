@@ -37,8 +37,8 @@ public final class ClientCall extends FunctionCall {
     public long requestIdLow;
     /** That of the arguments as they were sent. */
     public long fingerprint;
-    /** That of the arguments after their constructor, or fingerprint if there are none. */
-    public long constructedFingerprint;
+    /** Null unless the constructor has changed the arguments. */
+    public @Nullable ConstructedArguments constructedArguments;
     /** Null unless some version has let clients call the function. */
     public @Nullable FunctionSignature signature;
 
@@ -93,6 +93,10 @@ public final class ClientCall extends FunctionCall {
         return functionId;
     }
 
+    public long getConstructedFingerprint() {
+        return constructedArguments == null ? fingerprint : constructedArguments.fingerprint();
+    }
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }
@@ -104,7 +108,7 @@ public final class ClientCall extends FunctionCall {
         bindFunction(catalog, function, arguments, argumentBytes);
         selectedHomeHash = partitionHash;
         partitionHash = sentPartitionHash;
-        hintedPartitionHash = hashHintedPartition(function, arguments);
+        hintedPartitionHash = function.hasPartitionHint() ? hashHintedPartition(function, arguments) : selectedHomeHash;
         hintedTableId = NO_TABLE;
     }
 
@@ -115,6 +119,23 @@ public final class ClientCall extends FunctionCall {
         if (argumentBytes > MAX_RETAINED_ARGUMENT_BYTES && isValid()) {
             arguments = null;
         }
+    }
+
+    /** Follows an execution after which the call waits. The function can have changed an array, and nothing else. */
+    public void dropMutableArguments() {
+        if (function.hasArrayArguments() || argumentBytes > MAX_RETAINED_ARGUMENT_BYTES) {
+            arguments = null;
+        }
+    }
+
+    /** Loads each cache line of this object, and its arguments. The caller must store the meaningless result. */
+    public long prefetchFields() {
+        return ownershipEpoch
+                + hintedTableId
+                + requestIdHigh
+                + abandonedNs
+                + retries.size()
+                + (arguments == null ? argumentArray.length : isValid() ? 1 : 0);
     }
 
     public ByteReader wrapArguments(ByteReader reader) {

@@ -15,6 +15,7 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.api.schema.RefusedRecords;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.ConstructedArguments;
 import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.ClientConnection;
@@ -23,7 +24,7 @@ import io.hotshard.engine.transaction.TransientFailures;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
-import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
 import java.util.Arrays;
@@ -38,7 +39,6 @@ final class CallDecoder {
 
     private final ByteReader argumentReader = new ByteReader();
     private final ByteWriter constructedArguments = new ByteWriter();
-    private final Fingerprinter fingerprinter = new Fingerprinter();
 
     CallDecoder(FunctionRunner runner, BiConsumer<Caller, byte[]> replySender, boolean isSpeculative) {
         this.isSpeculative = isSpeculative;
@@ -195,8 +195,8 @@ final class CallDecoder {
     private void computeFingerprints(ClientCall call, CallFrame frame) {
         byte[] sent = frame.getArray();
         int offset = frame.getArgumentOffset();
-        call.fingerprint = fingerprinter.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
-        call.constructedFingerprint = call.fingerprint;
+        call.fingerprint = Fingerprints.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
+        call.constructedArguments = null;
         if (call.signature == null
                 || !call.signature.mayChangeArguments()
                 || !call.isValid()
@@ -206,8 +206,8 @@ final class CallDecoder {
         byte[] constructed = constructedArguments.getArray();
         int length = constructedArguments.getLength();
         if (!Arrays.equals(constructed, 0, length, sent, offset, offset + call.argumentBytes)) {
-            call.constructedFingerprint =
-                    fingerprinter.computeFingerprint(call.getFunctionId(), constructed, 0, length);
+            call.constructedArguments =
+                    ConstructedArguments.computeFingerprints(call.getFunctionId(), constructedArguments.toByteArray());
         }
     }
 

@@ -24,6 +24,10 @@ final class CallIntake {
     private final DecodedCalls decodedCalls = new DecodedCalls();
     private Catalog catalog;
 
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
     CallIntake(
             EngineContext context,
             CallDecoder decoder,
@@ -56,6 +60,7 @@ final class CallIntake {
     }
 
     void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        prefetchSink = frame.prefetchCalls();
         ClientCall call = lookaheadDecoder.findCall(catalog, connection, frame, arrivalNs);
         if (call == null) {
             if (frame.getFunctionId() == CallFrame.PROGRESS_FUNCTION_ID) {

@@ -75,7 +75,7 @@ final class CallPrefetcher {
         long sum = 0;
         for (int index = 0; index < callCount; index++) {
             if (waiters.getAwakenedCall(index) instanceof ClientCall call) {
-                sum += call.callId + call.retries.size() + (call.isValid() ? 1 : 0) + call.prefetchRows();
+                sum += call.prefetchFields() + call.prefetchRows();
             }
         }
         prefetchSink = sum;

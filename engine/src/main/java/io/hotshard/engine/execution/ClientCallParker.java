@@ -74,7 +74,6 @@ final class ClientCallParker {
 
     private void registerExecutedCall(ClientCall call) {
         requests.registerWaitingCall(call);
-        // The function may have changed them.
-        call.arguments = null;
+        call.dropMutableArguments();
     }
 }

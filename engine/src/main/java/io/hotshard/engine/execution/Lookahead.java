@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The unread calls of one queued frame, as far as the decoder thread has decoded them. */
 final class Lookahead {
+    private static final int PREFETCH_CALL_COUNT = 32;
+
     /** The executor's cursor, which the decoder thread must not use. */
     final CallFrame frame;
 
@@ -19,6 +21,11 @@ final class Lookahead {
     private final int firstCallIndex;
     private final AtomicReferenceArray<@Nullable ClientCall> calls;
     private volatile boolean cancelled;
+    private int prefetchedCallIndex;
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     Lookahead(CallFrame frame) {
         this.frame = frame;
@@ -47,7 +54,22 @@ final class Lookahead {
     /** Returns the current call of frame, or null if it has not been decoded. */
     @Nullable
     ClientCall findCurrentCall() {
-        return calls.getAcquire(frame.getCallIndex());
+        int callIndex = frame.getCallIndex();
+        if (callIndex >= prefetchedCallIndex) {
+            prefetchCalls(callIndex);
+        }
+        return calls.getAcquire(callIndex);
+    }
+
+    /** The objects are in the cache of the decoder thread's core. A short loop overlaps their misses. */
+    private void prefetchCalls(int startIndex) {
+        prefetchedCallIndex = Math.min(startIndex + PREFETCH_CALL_COUNT, calls.length());
+        long sum = 0;
+        for (int index = startIndex; index < prefetchedCallIndex; index++) {
+            ClientCall call = calls.getAcquire(index);
+            sum += call == null ? 0 : call.prefetchFields();
+        }
+        prefetchSink = sum;
     }
 
     void cancelDecoding() {

@@ -26,6 +26,7 @@ import io.hotshard.protocol.HomeRedirect.Target;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
+import io.hotshard.protocol.legacy.LegacyFingerprints;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -196,7 +197,7 @@ public final class Requests {
     public void startResult(ByteWriter result, byte epoch, ClientCall call) {
         clearResult(result);
         StoredResult.writeFingerprints(
-                result, epoch, call.fingerprint, call.constructedFingerprint, LegacyLookups.hasLegacyId(call));
+                result, epoch, call.fingerprint, call.getConstructedFingerprint(), LegacyLookups.hasLegacyId(call));
         if (call.homeRole == HomeRole.RECORDED_HOME) {
             StoredResult.writeHomeRecordTag(result, call.getFunctionId());
         }
@@ -380,7 +381,8 @@ public final class Requests {
     private boolean matchesStoredHeader(ClientCall call) {
         if (!call.isLegacyLookup()) {
             return storedHeader.hasFingerprint(call.fingerprint)
-                    || storedHeader.hasFingerprint(call.constructedFingerprint);
+                    || storedHeader.hasFingerprint(call.getConstructedFingerprint())
+                    || (storedHeader.mayBeLegacy() && matchesLegacyFingerprint(call));
         }
         for (ByteReader fingerprints = call.wrapArguments(new ByteReader());
                 fingerprints.getRemainingBytes() >= Long.BYTES; ) {
@@ -389,6 +391,13 @@ public final class Requests {
             }
         }
         return false;
+    }
+
+    private boolean matchesLegacyFingerprint(ClientCall call) {
+        return storedHeader.hasFingerprint(
+                        LegacyFingerprints.computeFingerprint(call.getFunctionId(), call.copyArguments()))
+                || (call.constructedArguments != null
+                        && storedHeader.hasFingerprint(call.constructedArguments.legacyFingerprint()));
     }
 
     /** Returns true if no other partition can have a legacy result of call. Otherwise it waits, or has been answered. */

@@ -2,7 +2,7 @@ package io.hotshard.engine.request;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.Fingerprints;
 import java.util.OptionalInt;
 
 /**
@@ -47,7 +47,7 @@ final class StoredResult {
 
     void readHeader(byte[] result, int offset, int length) {
         reader.wrap(result, offset + 1, length - 1);
-        boolean isWide = ((long) result[offset + NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
+        boolean isWide = ((long) result[offset + NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprints.WIDE_FLAG) != 0;
         fingerprintMask = isWide ? -1 : Integer.toUnsignedLong(-1);
         sentFingerprint = isWide ? reader.readLong() : reader.readInt();
         constructedFingerprint = tryReadTag(CONSTRUCTED_TAG) ? reader.readLong() : sentFingerprint;

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The replies of one batch, which are counted at its release. Reusable. */
 public final class PendingLatencies {
-    /** Consecutive replies that are counted alike, as those of one frame of a crowd usually are. */
+    private static final int RECENT_RUN_BITS = 8;
+
+    /** Replies that are counted alike, as those of one frame of a crowd usually are. */
     private static final class Run {
         /** Null while the object is spare, so that it matches no reply and keeps no application's classes loaded. */
         @Nullable
@@ -27,7 +29,9 @@ public final class PendingLatencies {
 
     private final List<Run> runs = new ArrayList<>();
     private int runCount;
-    private Run lastRun = new Run();
+    /** Direct-mapped, because resumed calls of several frames and functions alternate. */
+    private final @Nullable Run[] recentRuns = new Run[1 << RECENT_RUN_BITS];
+
     private @Nullable CallTrace oldestCall;
 
     /** Returns whether a call that arrived at arrivalNs will have the batch's highest latency so far. */
@@ -40,8 +44,9 @@ public final class PendingLatencies {
     }
 
     boolean tryExtendRun(TransactionFunction<?, ?> function, long partitionHash, long arrivalNs, int statusIndex) {
-        Run run = lastRun;
-        if (run.function != function
+        Run run = recentRuns[getRecentIndex(function, arrivalNs, statusIndex)];
+        if (run == null
+                || run.function != function
                 || run.partitionHash != partitionHash
                 || run.arrivalNs != arrivalNs
                 || run.statusIndex != statusIndex) {
@@ -69,7 +74,12 @@ public final class PendingLatencies {
         run.replyCount = 1;
         run.functionCounter = functionCounter;
         run.partitionCounter = partitionCounter;
-        lastRun = run;
+        recentRuns[getRecentIndex(function, arrivalNs, statusIndex)] = run;
+    }
+
+    private static int getRecentIndex(TransactionFunction<?, ?> function, long arrivalNs, int statusIndex) {
+        return (int) (((arrivalNs + function.getId() + statusIndex) * 0x9E3779B97F4A7C15L)
+                >>> (Long.SIZE - RECENT_RUN_BITS));
     }
 
     /** Counts the replies as released at nowNs, empties this object, and returns the call with the highest latency. */

@@ -127,9 +127,16 @@ public final class RowCache {
     /** Offers a row that was decoded from the store. It never writes, because a running function calls it. */
     <R extends Record> void offerRow(
             Table<R> table, long partitionId, long partitionHash, long firstKey, long secondKey, R row) {
-        if (isFull() || !hotKeys.recordRead(RowKey.hashKey(partitionHash, table.getId(), firstKey, secondKey))) {
-            return;
+        int tableId = table.getId();
+        if (hotKeys.sampleRead(tableId)
+                && !isFull()
+                && hotKeys.recordRead(tableId, RowKey.hashKey(partitionHash, tableId, firstKey, secondKey))) {
+            addRow(table, partitionId, partitionHash, firstKey, secondKey, row);
         }
+    }
+
+    private <R extends Record> void addRow(
+            Table<R> table, long partitionId, long partitionHash, long firstKey, long secondKey, R row) {
         long maxBytes = table.getRowCodec().measureMaxBytes(row);
         if (maxBytes > Limits.MAX_ROW_BYTES) {
             return;

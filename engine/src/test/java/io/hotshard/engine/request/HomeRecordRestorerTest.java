@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectSink;
-import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.ReplyFrame;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,8 +41,7 @@ final class HomeRecordRestorerTest {
 
     private static ByteWriter startResult() {
         ByteWriter result = new ByteWriter();
-        StoredResult.writeFingerprints(
-                result, (byte) 0, Fingerprinter.WIDE_FLAG + 1, Fingerprinter.WIDE_FLAG + 2, false);
+        StoredResult.writeFingerprints(result, (byte) 0, Fingerprints.WIDE_FLAG + 1, Fingerprints.WIDE_FLAG + 2, false);
         return result;
     }
 

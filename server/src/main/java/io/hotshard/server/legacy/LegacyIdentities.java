@@ -14,7 +14,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.TransientFailures;
-import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.legacy.LegacyFingerprints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -101,6 +101,6 @@ final class LegacyIdentities {
     }
 
     private void addFingerprint(byte[] encoded) {
-        fingerprints.add(new Fingerprinter().computeFingerprint(functionId, encoded, 0, encoded.length));
+        fingerprints.add(LegacyFingerprints.computeFingerprint(functionId, encoded));
     }
 }

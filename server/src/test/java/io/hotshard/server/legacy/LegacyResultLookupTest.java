@@ -18,10 +18,10 @@ import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
-import io.hotshard.protocol.Fingerprinter;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.legacy.LegacyFingerprints;
 import io.hotshard.protocol.legacy.LegacyVersion;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.Tables;
@@ -144,8 +144,7 @@ final class LegacyResultLookupTest {
     private void storeResult(long fanId, String argumentsHex) {
         byte[] arguments = HexFormat.of().parseHex(argumentsHex);
         fingerprintsByPartitionHash.put(
-                Tables.FAN.hashPartition(fanId),
-                new Fingerprinter().computeFingerprint(TRANSFER_ID, arguments, 0, arguments.length));
+                Tables.FAN.hashPartition(fanId), LegacyFingerprints.computeFingerprint(TRANSFER_ID, arguments));
     }
 
     private String describeReply(String argumentsHex) {

@@ -35,6 +35,13 @@ final class BucketDirectory {
         return word;
     }
 
+    /** Returns the address of the slot that {@link #findBucket} reads below the root, or NULL. The root is usually cached. */
+    long findChildSlot(long partitionHash) {
+        long bits = getOrderedBits(partitionHash);
+        long child = isNode(root) ? getLong(getSlot(root, getDigit(root, bits))) : NULL;
+        return isNode(child) ? getSlot(child, getDigit(child, bits << MAX_DIGIT_BITS)) : NULL;
+    }
+
     /** Returns the number of hash bits that select the slot of partitionHash. */
     int countSlotBits(long partitionHash) {
         int bitCount = 0;

@@ -209,7 +209,7 @@ final class DensePage {
         return getUsedBytes(page) - getField(page, GARBAGE_BYTES_OFFSET);
     }
 
-    private static int getSlotOffset(int digit) {
+    static int getSlotOffset(int digit) {
         return DIRECTORY_OFFSET + digit * Character.BYTES;
     }
 

@@ -103,11 +103,9 @@ final class PartitionBucket {
         return entry;
     }
 
-    /** Loads the two cache lines that a probe is likely to read. The caller must store the meaningless result. */
-    static long prefetchProbe(long bucket, long homeEntry) {
-        long lastEntry = getEnd(bucket) - PartitionEntry.BYTES;
-        return PartitionEntry.getHash(homeEntry)
-                + PartitionEntry.getHash(Math.min(homeEntry + CACHE_LINE_BYTES, lastEntry));
+    /** Returns an address in the cache line that a probe reads after that of homeEntry, unless it wraps around. */
+    static long getSecondLine(long bucket, long homeEntry) {
+        return Math.min(homeEntry + CACHE_LINE_BYTES, getEnd(bucket) - PartitionEntry.BYTES);
     }
 
     private static long getNextEntry(long bucket, long entry) {

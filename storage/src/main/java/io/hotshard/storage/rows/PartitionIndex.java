@@ -2,6 +2,7 @@ package io.hotshard.storage.rows;
 
 import static io.hotshard.storage.NativeMemory.NULL;
 
+import io.hotshard.storage.NativeMemory;
 import java.util.Arrays;
 
 /**
@@ -20,6 +21,8 @@ final class PartitionIndex {
     private final BlockAllocator allocator;
     private final BucketDirectory directory;
     private final long[] groupBuckets = new long[MAX_GROUP_SIZE];
+    /** Addresses in the cache lines to load next. */
+    private final long[] lines = new long[2 * MAX_GROUP_SIZE];
 
     /** A direct-mapped cache of found entries, so that an access does not repeat the search of its prefetch. */
     private final long[] cachedHashes = new long[CACHE_SLOT_COUNT];
@@ -60,17 +63,25 @@ final class PartitionIndex {
      * short loops of their own, so that many are in flight at once.
      */
     void findEntries(long[] hashes, int count, long[] entries) {
+        int lineCount = 0;
         for (int index = 0; index < count; index++) {
-            groupBuckets[index] = directory.findBucket(hashes[index]);
+            long slot = directory.findChildSlot(hashes[index]);
+            lines[lineCount] = slot;
+            lineCount += Long.signum(slot);
         }
+        prefetchSink = NativeMemory.prefetchAddresses(lines, lineCount);
+        lineCount = 0;
         for (int index = 0; index < count; index++) {
-            entries[index] = PartitionBucket.getHomeEntry(groupBuckets[index], hashes[index]);
+            long bucket = directory.findBucket(hashes[index]);
+            long homeEntry = PartitionBucket.getHomeEntry(bucket, hashes[index]);
+            groupBuckets[index] = bucket;
+            entries[index] = homeEntry;
+            if (bucket != NULL) {
+                lines[lineCount++] = homeEntry;
+                lines[lineCount++] = PartitionBucket.getSecondLine(bucket, homeEntry);
+            }
         }
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += entries[index] == NULL ? 0 : PartitionBucket.prefetchProbe(groupBuckets[index], entries[index]);
-        }
-        prefetchSink = sum;
+        prefetchSink += NativeMemory.prefetchAddresses(lines, lineCount);
         for (int index = 0; index < count; index++) {
             entries[index] = findInBucket(groupBuckets[index], entries[index], hashes[index]);
         }

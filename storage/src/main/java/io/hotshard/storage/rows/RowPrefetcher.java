@@ -134,13 +134,8 @@ final class RowPrefetcher {
         loadLines(lineCount);
     }
 
-    /** The loop is short so that the processor's reorder buffer holds many of its loads. */
     private void loadLines(int lineCount) {
-        int sum = 0;
-        for (int index = 0; index < lineCount; index++) {
-            sum += getUnsignedByte(lines[index]);
-        }
-        prefetchSink += sum;
+        prefetchSink += NativeMemory.prefetchAddresses(lines, lineCount);
     }
 
     private void descendNodes() {
@@ -154,29 +149,39 @@ final class RowPrefetcher {
         }
     }
 
+    /** Loads a page's header and cell offset, or a leaf's first line and those of its last row and the next. */
     private void loadBlocks() {
-        int sum = 0;
+        int lineCount = 0;
         for (int index = 0; index < searchCount; index++) {
             long subtree = subtrees[index];
-            sum += Subtree.isLeaf(subtree)
-                    ? loadLeafEnds(subtree)
-                    : getUnsignedByte(Subtree.getAddress(subtree)) + getCellOffset(subtree, index);
+            long start = Subtree.getAddress(subtree);
+            lines[lineCount++] = start;
+            if (Subtree.isLeaf(subtree)) {
+                int lastOffset =
+                        Math.min(Leaf.getUsedBytes(subtree) + CACHE_LINE_BYTES / 2, Leaf.getCapacity(subtree) - 1);
+                lines[lineCount++] = start + Math.max(0, lastOffset);
+                lines[lineCount++] = start + Math.max(0, lastOffset - CACHE_LINE_BYTES);
+            } else {
+                lines[lineCount++] =
+                        start + DensePage.getSlotOffset(DensePage.getDigit(subtree, keys[searchKeyIndexes[index]]));
+            }
         }
-        prefetchSink += sum;
+        loadLines(lineCount);
     }
 
     private void loadCells() {
-        int sum = 0;
+        int lineCount = 0;
         for (int index = 0; index < searchCount; index++) {
             long subtree = subtrees[index];
             if (!Subtree.isLeaf(subtree)) {
                 long cell = Subtree.getAddress(subtree) + getCellOffset(subtree, index);
-                sum += getUnsignedByte(cell) + getUnsignedByte(cell + BlockAllocator.MAX_OVERREAD_BYTES - 1);
+                lines[lineCount++] = cell;
+                lines[lineCount++] = cell + BlockAllocator.MAX_OVERREAD_BYTES - 1;
             } else if (!isAppendedInPlace(subtree, keys[searchKeyIndexes[index]])) {
-                sum += NativeMemory.prefetchLines(Subtree.getAddress(subtree), Leaf.getUsedBytes(subtree));
+                prefetchSink += NativeMemory.prefetchLines(Subtree.getAddress(subtree), Leaf.getUsedBytes(subtree));
             }
         }
-        prefetchSink += sum;
+        loadLines(lineCount);
     }
 
     /** Loads what {@link #loadCells} left of the values in pages, up to three lines each. */
@@ -199,15 +204,6 @@ final class RowPrefetcher {
 
     private int getCellOffset(long page, int searchIndex) {
         return DensePage.getCellOffset(page, DensePage.getDigit(page, keys[searchKeyIndexes[searchIndex]]));
-    }
-
-    /** Loads the first line and those of the last row and the next. */
-    private static int loadLeafEnds(long leaf) {
-        long start = Subtree.getAddress(leaf);
-        int lastOffset = Math.min(Leaf.getUsedBytes(leaf) + CACHE_LINE_BYTES / 2, Leaf.getCapacity(leaf) - 1);
-        return getUnsignedByte(start)
-                + getUnsignedByte(start + Math.max(0, lastOffset))
-                + getUnsignedByte(start + Math.max(0, lastOffset - CACHE_LINE_BYTES));
     }
 
     /** Assumes that the new row is as long as the last. */
