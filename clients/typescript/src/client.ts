@@ -1,5 +1,6 @@
 import { addAbortListener } from "./abort-listeners.js";
 import { Batcher } from "./batcher.js";
+import { readChangeFeed, type ChangeFeedOptions, type ChangePage, type FeedContext } from "./change-feed.js";
 import { validateCluster, type ClusterConfig } from "./cluster.js";
 import { HotshardError } from "./errors.js";
 import { formatJson } from "./json.js";
@@ -56,7 +57,8 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
   readonly #attemptTimeoutMs: number;
   readonly #maxPendingCalls: number;
   readonly #pendingCalls = new Set<AbortController>();
-  #closed = false;
+  readonly #feedContext: FeedContext;
+  readonly #closure = new AbortController();
 
   constructor(cluster: ClusterConfig, options: ClientOptions = {}) {
     const { timeoutMs = 10_000, attemptTimeoutMs = 3000, maxPendingCalls = 10_000, singleDelivery = false } = options;
@@ -73,6 +75,12 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     const firstDeliveryBatcher = singleDelivery ? new Batcher(this.#transport, nodes, true) : batcher;
     this.#context = { nodes, batcher, firstDeliveryBatcher, retryBudget: new RetryBudget() };
     this.#discovery = new NodeDiscovery(urls, this.#transport, nodes);
+    this.#feedContext = {
+      nodes,
+      caCertificate: cluster.caCertificate,
+      startTimeoutMs: timeoutMs,
+      closeSignal: this.#closure.signal,
+    };
   }
 
   /** Resolves with the function's result, a business rejection included, or rejects with a {@link HotshardError}. */
@@ -102,6 +110,17 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     return (await this.#executeRequest({ requestId, call }, options)) as Cancellation<Application[Name]["result"]>;
   }
 
+  /**
+   * Iterates over the committed changes of tables. The feed includes every commit that follows its first page, which must
+   * arrive within timeoutMs. It then outlasts failures of the cluster.
+   */
+  openChangeFeed(tables: readonly string[], options: ChangeFeedOptions): AsyncGenerator<ChangePage, void> {
+    if (typeof options.adminToken !== "string") {
+      throw new TypeError("adminToken must be the admin token of cluster.json");
+    }
+    return readChangeFeed(this.#feedContext, tables, options);
+  }
+
   /** Returns the OpenAPI description of the deployed functions. */
   fetchOpenApi(): Promise<object> {
     return this.#executeRequest({ requestId: createRequestId() }, {});
@@ -109,7 +128,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
 
   /** Ends incomplete calls with CANCELLED and closes all connections. */
   close(): void {
-    this.#closed = true;
+    this.#closure.abort();
     this.#discovery.close();
     this.#pendingCalls.forEach((call) => call.abort("CANCELLED"));
     this.#transport.close();
@@ -139,8 +158,8 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     if (!isRequestId(requestId)) {
       throw new HotshardError("INVALID_REQUEST_ID", outcome, requestId, `requestId=${requestId} is not a UUIDv7`);
     }
-    if (this.#closed || signal?.aborted) {
-      const detail = this.#closed ? "the client is closed" : "the signal is aborted";
+    if (this.#closure.signal.aborted || signal?.aborted) {
+      const detail = this.#closure.signal.aborted ? "the client is closed" : "the signal is aborted";
       throw new HotshardError("CANCELLED", outcome, requestId, detail);
     }
     if (this.#pendingCalls.size >= this.#maxPendingCalls) {

@@ -18,6 +18,8 @@ export type ErrorCode =
   | "FUNCTION_FAILED"
   | "COMMIT_MISSING"
   | "COMMIT_LOST"
+  | "CURSOR_EXPIRED"
+  | "HISTORY_LOST"
   | "NOT_FOUND"
   | "METHOD_NOT_ALLOWED"
   | "INTERNAL_ERROR"

@@ -1,3 +1,4 @@
+export type { Change, ChangeFeedOptions, ChangePage, RangeReset, RowChange } from "./change-feed.js";
 export {
   HotshardClient,
   type CallOptions,

@@ -110,9 +110,7 @@ export class Transport {
     read: (response: http.IncomingMessage, checkPosition: PositionChecker) => Promise<Attempt>,
     signal?: AbortSignal,
   ): Promise<Attempt> {
-    const url = new URL(nodeUrl);
-    url.pathname = url.pathname.replace(/\/+$/, "") + path;
-    url.search = "";
+    const url = createUrl(nodeUrl, path);
     const usesTls = url.protocol === "https:";
     const sentPositions = this.#positions.formatHeader();
     const checkPosition: PositionChecker = (attempt, position) => this.#checkPosition(attempt, position, sentPositions);
@@ -206,8 +204,15 @@ export class Transport {
   }
 }
 
+export function createUrl(nodeUrl: string, path: string): URL {
+  const url = new URL(nodeUrl);
+  url.pathname = url.pathname.replace(/\/+$/, "") + path;
+  url.search = "";
+  return url;
+}
+
 /** The text() of node:stream/consumers creates an iterator and a decoder, which is slow for a small body. */
-function readText(response: http.IncomingMessage): Promise<string> {
+export function readText(response: http.IncomingMessage): Promise<string> {
   return new Promise((resolve, reject) => {
     const chunks: Buffer[] = [];
     response.on("data", (chunk: Buffer) => chunks.push(chunk));

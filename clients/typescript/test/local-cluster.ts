@@ -54,6 +54,11 @@ export class LocalCluster {
     process.kill(Number.parseInt(await readFile(this.getNode(nodeId).pidFile, "utf8")), "SIGKILL");
   }
 
+  /** Starts the nodes that are not running. */
+  async restartNodes(): Promise<void> {
+    await runProgram(LAUNCHER, ["local", "start", "--directory", this.directory]);
+  }
+
   async stopCluster(): Promise<void> {
     await runProgram(LAUNCHER, ["local", "stop", "--directory", this.directory]);
     await rm(this.directory, { recursive: true });

@@ -65,6 +65,19 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "Scheduled calls fail on shard {{ $labels.shard }}. 'hotshard status' has the error." }
+      - alert: HotshardChangeFeedBehind
+        expr: max by (shard) (hotshard_change_lag_seconds) > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "A consumer of the change feed is over 10 s behind on shard {{ $labels.shard }}." }
+      - alert: HotshardChangeFeedStopped
+        # A consumer that has stopped reports no lag. The threshold ignores those that ran for only a few minutes.
+        expr: >
+          count(sum by (shard) (increase(hotshard_change_pages_total[2m])) == 0
+          and sum by (shard) (increase(hotshard_change_pages_total[6h])) > 10000) > 0
+        labels: { severity: warning }
+        annotations:
+          { summary: "A consumer has stopped reading the change feed. Restart it before its cursor expires." }
       - alert: HotshardCertificateExpiring
         expr: hotshard_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -28,9 +28,11 @@ tests:
       - { series: 'hotshard_reply_latency_seconds_bucket{le="+Inf"}', values: 0+10x20 }
       - { series: hotshard_queued_calls, values: 20000x20 }
       - { series: hotshard_failing_scheduled_calls, values: 1x20 }
+      - { series: hotshard_change_lag_seconds, values: 11x20 }
+      - { series: hotshard_change_pages_total, values: 0+5000x4 20000x15 }
       - { series: hotshard_certificate_expiry_timestamp_seconds, values: 86400x20 }
     promql_expr_test:
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 14 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 16 }] }
   - name: an outage of all nodes stays critical
     interval: 1m
     input_series:

@@ -19,7 +19,11 @@ public enum ErrorCode {
     /** The shard lacks a commit that this client has seen. Its calls there fail until an operator restores or gives up that commit. */
     COMMIT_MISSING,
     /** An operator has given up a commit that this client has seen. Its later calls proceed without that commit. */
-    COMMIT_LOST;
+    COMMIT_LOST,
+    /** No replica has the changes that follow a cursor of the change feed. */
+    CURSOR_EXPIRED,
+    /** The cluster lacks commits on which a cursor of the change feed depends. */
+    HISTORY_LOST;
 
     /** Returns whether a retry with the same request ID can produce a result. */
     public boolean isRetryable() {

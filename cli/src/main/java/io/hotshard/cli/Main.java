@@ -38,6 +38,7 @@ public final class Main {
             CallCommand.class,
             CancelRequestCommand.class,
             ExportCommand.class,
+            ChangesCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             DeployCommand.class,

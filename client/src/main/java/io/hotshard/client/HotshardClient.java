@@ -24,6 +24,7 @@ import io.hotshard.protocol.Directory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,7 @@ public final class HotshardClient implements AutoCloseable {
     private final boolean ownsEventLoop;
     private final CoreDriver driver;
     private final Set<CoreDriver> exportDrivers = ConcurrentHashMap.newKeySet();
+    private final Set<EncodedChangeFeed> openFeeds = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     private HotshardClient(ClusterFile cluster, ClientOptions options, EventLoopGroup group, boolean ownsEventLoop) {
@@ -222,18 +224,10 @@ public final class HotshardClient implements AutoCloseable {
             int maxParallelRanges,
             Consumer<? super R> consumer) {
         requireBlockingAllowed();
-        if (cluster.adminToken() == null) {
-            throw new HotshardException(
-                    ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export needs adminToken in the cluster file");
-        }
+        String adminToken = requireAdminToken("an export");
         Map<Integer, String> seedAddresses = Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses));
         CoreDriver adminDriver = new CoreDriver(
-                cluster,
-                seedAddresses,
-                cluster.adminToken(),
-                ClientOptions.DEFAULT,
-                eventLoop,
-                driver.getSeenPositions());
+                cluster, seedAddresses, adminToken, ClientOptions.DEFAULT, eventLoop, driver.getSeenPositions());
         exportDrivers.add(adminDriver);
         try {
             // Either close() finds adminDriver, or this test finds closed.
@@ -246,6 +240,53 @@ public final class HotshardClient implements AutoCloseable {
             exportDrivers.remove(adminDriver);
             awaitClose(adminDriver.closeCore());
         }
+    }
+
+    /**
+     * Opens a feed of the committed changes of tables, using the cluster file's adminToken. It includes every commit that
+     * follows this call.
+     *
+     * @throws HotshardException if the cursor cannot be continued, or if the feed does not start within the client's timeout
+     */
+    public ChangeFeed openChangeFeed(Collection<? extends Table<?>> tables, ChangeFeedOptions feedOptions) {
+        return new ChangeFeed(
+                openEncodedChangeFeed(tables, feedOptions, EncodedChangeFeed.DEFAULT_BUFFER_BYTES), tables);
+    }
+
+    /** Opens a change feed for a proxy, which gets the rows in their binary form. It reads about bufferBytes ahead. */
+    public EncodedChangeFeed openEncodedChangeFeed(
+            Collection<? extends Table<?>> tables, ChangeFeedOptions feedOptions, int bufferBytes) {
+        requireBlockingAllowed();
+        requireAdminToken("a change feed");
+        EncodedChangeFeed feed = new EncodedChangeFeed(
+                cluster,
+                Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses)),
+                feedOptions.createSubscription(tables, bufferBytes),
+                eventLoop,
+                openFeeds::remove);
+        openFeeds.add(feed);
+        try {
+            // Either close() finds feed, or this test finds closed.
+            if (closed) {
+                throw CoreDriver.createClosedError();
+            }
+            feed.awaitStart(options.timeout());
+            return feed;
+        } catch (RuntimeException e) {
+            feed.close();
+            throw e;
+        }
+    }
+
+    private String requireAdminToken(String operation) {
+        String token = cluster.adminToken();
+        if (token == null) {
+            throw new HotshardException(
+                    ErrorCode.PERMISSION_DENIED,
+                    Outcome.NOT_APPLIED,
+                    operation + " needs adminToken in the cluster file");
+        }
+        return token;
     }
 
     /** Returns the newest directory that the client has seen, and blocks until there is one. */
@@ -292,6 +333,7 @@ public final class HotshardClient implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        openFeeds.forEach(EncodedChangeFeed::close);
         for (CoreDriver exportDriver : exportDrivers) {
             var unused = exportDriver.closeCore();
         }

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupService;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.feed.ChangeService;
 import io.hotshard.engine.LeaderAccess;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.context.ClientConnection;
@@ -18,6 +19,7 @@ import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.CommitPoint;
@@ -31,10 +33,12 @@ import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
+import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +72,8 @@ public final class ShardReplica implements AutoCloseable {
     private final ProgressMonitor progress = new ProgressMonitor();
     private final LeadershipPolicy leadership;
     private final BackupService backups;
+    private final ChangeService changes;
+    private LongSupplier nodeCallsPerSecond = () -> 0;
 
     private ShardReplica(
             int nodeId,
@@ -143,6 +149,8 @@ public final class ShardReplica implements AutoCloseable {
                 disk::isSpaceNeeded,
                 load::getCompetingCallsPerSecond,
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
+        this.changes =
+                new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
         this.leadership = new LeadershipPolicy(engine, resources, load);
         this.logCacheHeap = environment.heapBudget().openAccount(HeapPool.LOG_CACHES);
     }
@@ -220,9 +228,13 @@ public final class ShardReplica implements AutoCloseable {
         }
     }
 
-    /** Handles a CALLS or EXPORT frame. */
+    /** Handles a CALLS, EXPORT or CHANGES frame. */
     public void receiveClientFrame(ClientConnection connection, byte[] frame) {
-        engine.receiveClientFrame(connection, frame);
+        if (Frames.getType(frame) == FrameType.CHANGES) {
+            changes.receiveFrame(connection, frame);
+        } else {
+            engine.receiveClientFrame(connection, frame);
+        }
     }
 
     /** Handles a CALLS frame that another thread may have indexed. */
@@ -266,6 +278,7 @@ public final class ShardReplica implements AutoCloseable {
             if (resources.compactRows()) {
                 deadlineNs = Math.min(deadlineNs, nowNs);
             }
+            deadlineNs = Math.min(deadlineNs, changes.poll(nowNs));
         }
         return deadlineNs;
     }
@@ -321,6 +334,11 @@ public final class ShardReplica implements AutoCloseable {
     /** Makes this replica yield to a busier leader on thread. Call it before the first poll. */
     public void joinLeaderThread(LeaderThread thread) {
         load.setThread(thread);
+    }
+
+    /** Sets the source of the call rate of all leaders on this node. While that is hot, other replicas serve the change feed. */
+    public void watchNodeLoad(LongSupplier callsPerSecond) {
+        nodeCallsPerSecond = callsPerSecond;
     }
 
     /** Leaves leadership to other replicas, if any can take it, for as long as warmingUp returns true. */
@@ -405,6 +423,7 @@ public final class ShardReplica implements AutoCloseable {
                 engine.getRangeStatus(),
                 witnesses.getNodeIds(),
                 engine.getHistoryStatus(),
+                changes.getStatus(),
                 measureProgress(replicaStatus));
     }
 
@@ -428,18 +447,17 @@ public final class ShardReplica implements AutoCloseable {
     public long computeRowDigest() {
         CRC32C checksum = new CRC32C();
         long[] keyDigest = {0};
-        store.getRows()
-                .scanAll(
-                        Long.MIN_VALUE,
-                        0,
-                        Long.MIN_VALUE,
-                        Long.MIN_VALUE,
-                        (hash, tableId, first, second, value, length) -> {
-                            keyDigest[0] = keyDigest[0] * 31 + RowKey.hashKey(hash, tableId, first, second) + length;
-                            checksum.update(value, 0, length);
-                            return true;
-                        });
+        visitRows((hash, tableId, first, second, value, length) -> {
+            keyDigest[0] = keyDigest[0] * 31 + RowKey.hashKey(hash, tableId, first, second) + length;
+            checksum.update(value, 0, length);
+            return true;
+        });
         return keyDigest[0] << Integer.SIZE | checksum.getValue();
+    }
+
+    /** Passes visitor all rows, committed or not. */
+    public void visitRows(RowStore.RowVisitor visitor) {
+        store.getRows().scanAll(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE, visitor);
     }
 
     /** Frees the memory. No disk task may be running. */

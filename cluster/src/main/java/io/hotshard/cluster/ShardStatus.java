@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.cluster.feed.FeedStatus;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.engine.move.RangeStatus;
@@ -32,4 +33,5 @@ public record ShardStatus(
         @Nullable RangeStatus ranges,
         List<Integer> witnessNodeIds,
         HistoryStatus history,
+        FeedStatus feed,
         ProgressStatus progress) {}

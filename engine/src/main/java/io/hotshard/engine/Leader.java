@@ -171,6 +171,7 @@ final class Leader {
                 loans::findOldestLoanId,
                 loans::cancelFences,
                 pipeline::runAfterCommit,
+                () -> replica.getAppliedPosition().index(),
                 context.writeLimits(),
                 context.heap()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);

@@ -23,5 +23,7 @@ public enum FrameType {
     /** Between the agents of two nodes. */
     CONTROL,
     /** {@link RelayFrame}, between two nodes or between a client and a node. */
-    RELAY
+    RELAY,
+    /** Between an administrator and any replica: a ChangeMessage of the change feed. */
+    CHANGES
 }

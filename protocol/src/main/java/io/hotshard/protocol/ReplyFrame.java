@@ -3,6 +3,7 @@ package io.hotshard.protocol;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.feed.ChangeMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +74,13 @@ public final class ReplyFrame {
         }
     }
 
-    /** Returns a frame that answers every call of a CALLS or EXPORT frame with error. */
+    /** Returns a frame that answers every call of a CALLS, EXPORT or CHANGES frame with error. */
     public static byte[] refuseFrame(byte[] requestFrame, CallError error) {
+        if (Frames.getType(requestFrame) == FrameType.CHANGES) {
+            return new ChangeMessage.Failure(
+                            ChangeMessage.decodeFrame(requestFrame).requestId(), error)
+                    .encodeFrame(Frames.getShardId(requestFrame));
+        }
         ByteWriter writer = new ByteWriter();
         writeHeader(writer, Frames.getShardId(requestFrame));
         if (Frames.getType(requestFrame) == FrameType.EXPORT) {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -150,7 +151,19 @@ final class Metrics {
                 "The growth of the rows after which writes are refused",
                 ShardStatus::spareRowMemoryBytes);
         addGauge("result_memory_bytes", "Memory of the request results", ShardStatus::resultMemoryBytes);
-        addGauge("log_bytes", "The size of the retained log", ShardStatus::logBytes);
+        addGauge("log_bytes", "The size of the uncompacted log", ShardStatus::logBytes);
+        addGauge(
+                "change_retained_bytes",
+                "The compacted log that is kept for the change feed",
+                shard -> shard.feed().retainedBytes());
+        addGauge(
+                "change_lag_seconds",
+                "The greatest recent lag of a consumer of the change feed",
+                shard -> shard.feed().lagMs() / 1e3);
+        addCounter(
+                "change_pages",
+                "Pages sent to consumers of the change feed",
+                shard -> shard.feed().pageCount());
     }
 
     private void addEngineMetrics() {
@@ -249,10 +262,10 @@ final class Metrics {
                 .build());
     }
 
-    private void addGauge(String name, String help, ToLongFunction<ShardStatus> value) {
+    private void addGauge(String name, String help, ToDoubleFunction<ShardStatus> value) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + name).help(help);
-        shards.forEach(shard -> gauge.dataPoint(createGaugePoint(createLabels(shard), value.applyAsLong(shard))));
+        shards.forEach(shard -> gauge.dataPoint(createGaugePoint(createLabels(shard), value.applyAsDouble(shard))));
         snapshots.metricSnapshot(gauge.build());
     }
 
@@ -263,11 +276,8 @@ final class Metrics {
         snapshots.metricSnapshot(counter.build());
     }
 
-    private static GaugeDataPointSnapshot createGaugePoint(Labels labels, long value) {
-        return GaugeDataPointSnapshot.builder()
-                .labels(labels)
-                .value((double) value)
-                .build();
+    private static GaugeDataPointSnapshot createGaugePoint(Labels labels, double value) {
+        return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
     }
 
     private static CounterDataPointSnapshot createCounterPoint(Labels labels, long value) {

@@ -14,6 +14,7 @@ import io.hotshard.server.config.Setting;
 import io.hotshard.server.console.ConsoleRoutes;
 import io.hotshard.server.deploy.ApplicationCode;
 import io.hotshard.server.deploy.ApplicationHost;
+import io.hotshard.server.feed.ChangesRoute;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.net.ConnectionLimit;
@@ -178,6 +179,7 @@ public final class Server implements AutoCloseable {
         applications.addRoutes(router);
         quarantines.addRoutes(router);
         new BackupRoute(node).addTo(router);
+        new ChangesRoute(forwardingClients::getCurrentLoopClient, applications::getFrontEndSchemas).addTo(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         new FaultRoutes(node, allowsFaultInjection).addTo(router);
         console.addTo(router);

@@ -41,8 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the table of docs/operations.md, "Security": the credential that each frame and each route needs. */
 final class AccessTest {
-    private static final Set<FrameType> CLIENT_FRAME_TYPES =
-            EnumSet.of(FrameType.CALLS, FrameType.RELAY, FrameType.DIRECTORY_REQUEST, FrameType.EXPORT);
+    private static final Set<FrameType> CLIENT_FRAME_TYPES = EnumSet.of(
+            FrameType.CALLS, FrameType.RELAY, FrameType.DIRECTORY_REQUEST, FrameType.EXPORT, FrameType.CHANGES);
     private static final String PUBLIC_ROUTES =
             "(GET|HEAD) (/metrics|/health(/live|/ready)?|/console(/[a-z-]+\\.(css|js|svg))?)";
     private static final String APPLICATION_ROUTES =

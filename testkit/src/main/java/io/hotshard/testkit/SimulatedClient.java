@@ -29,12 +29,7 @@ final class SimulatedClient implements Connector {
     SimulatedClient(SimulatedCluster cluster, int endpoint, ClientOptions options, RandomGenerator random) {
         this.network = cluster.getNetwork();
         this.endpoint = endpoint;
-        Directory directory = cluster.getDirectory();
-        Map<Integer, String> addresses = new TreeMap<>();
-        for (int nodeId = 0; nodeId < directory.getNodeCount(); nodeId++) {
-            addresses.put(nodeId, directory.getNodeAddress(nodeId));
-        }
-        core = new ClientCore(addresses, null, "token", options, this, cluster.getEvents(), random);
+        core = new ClientCore(listSeedAddresses(cluster), null, "token", options, this, cluster.getEvents(), random);
         pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, core::poll);
     }
 
@@ -59,17 +54,31 @@ final class SimulatedClient implements Connector {
 
     @Override
     public Connection openConnection(int nodeId, String address, Listener listener) {
-        return network.openConnection(endpoint, nodeId, new Listener() {
+        return createConnector(network, endpoint, pollTimer::requestPoll).openConnection(nodeId, address, listener);
+    }
+
+    static Map<Integer, String> listSeedAddresses(SimulatedCluster cluster) {
+        Directory directory = cluster.getDirectory();
+        Map<Integer, String> addresses = new TreeMap<>();
+        for (int nodeId = 0; nodeId < directory.getNodeCount(); nodeId++) {
+            addresses.put(nodeId, directory.getNodeAddress(nodeId));
+        }
+        return addresses;
+    }
+
+    /** onEvent runs after each event of a connection. */
+    static Connector createConnector(SimulatedNetwork network, int endpoint, Runnable onEvent) {
+        return (nodeId, _, listener) -> network.openConnection(endpoint, nodeId, new Listener() {
             @Override
             public void receiveFrame(byte[] frame) {
                 listener.receiveFrame(frame);
-                pollTimer.requestPoll();
+                onEvent.run();
             }
 
             @Override
             public void handleClose(String reason) {
                 listener.handleClose(reason);
-                pollTimer.requestPoll();
+                onEvent.run();
             }
         });
     }

@@ -126,9 +126,12 @@ final class SimulatedConnection implements Connector.Connection {
         unreadBytes -= frame.length;
         FrameDispatcher dispatcher = node.getRuntime().getDispatcher();
         FrameType type = Frames.getType(frame);
-        deliveringExport = Frames.getType(
-                        type == FrameType.RELAY ? RelayFrame.decodeFrame(frame).payload() : frame)
-                == FrameType.EXPORT;
+        deliveringExport = type == FrameType.CHANGES
+                || Frames.getType(
+                                type == FrameType.RELAY
+                                        ? RelayFrame.decodeFrame(frame).payload()
+                                        : frame)
+                        == FrameType.EXPORT;
         if (type == FrameType.HELLO) {
             nodeSide.sendFrame(dispatcher.getDirectoryFrame());
         } else {

@@ -54,6 +54,7 @@ public final class Simulation {
     private final @Nullable SimulatedOperator operator;
     private @Nullable BackupChecker backups;
     private @Nullable SimulatedDeploys deploys;
+    private @Nullable FeedChecker feeds;
     private boolean trafficEnabled = true;
     private int faultCount;
 
@@ -98,8 +99,17 @@ public final class Simulation {
             if (workload.checksBackups() && backupRandom.nextInt(4) < 2) {
                 simulation.backups = new BackupChecker(cluster, workload, backupRandom);
             }
+            if (new SplittableRandom(-seed).nextBoolean()) {
+                simulation.startFeeds(false);
+            }
             return simulation.runPhases();
         }
+    }
+
+    /** Adds consumers of the change feed, which the liveness phase checks. Call it before {@link #startTraffic}. */
+    void startFeeds(boolean allowsLostHistory) {
+        cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
+        feeds = new FeedChecker(cluster, random.split(), allowsLostHistory);
     }
 
     private Summary runPhases() {
@@ -293,6 +303,9 @@ public final class Simulation {
         cluster.getShards().forEach(SimulatedShard::checkEqualRows);
         if (operator != null) {
             operator.checkPlacement();
+        }
+        if (feeds != null) {
+            feeds.checkFeeds();
         }
     }
 }

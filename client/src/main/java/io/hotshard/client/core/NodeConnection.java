@@ -203,7 +203,7 @@ final class NodeConnection implements ReplicaNode {
             frameStartNs = Long.MAX_VALUE;
         }
         FrameType type = Frames.getType(frame);
-        if (type == FrameType.REPLIES && ready) {
+        if ((type == FrameType.REPLIES || type == FrameType.CHANGES) && ready) {
             failureCount = 0;
             pool.handleReplies(this, frame);
         } else if (type == FrameType.RELAY && ready) {

@@ -91,7 +91,7 @@ public final class FrameDispatcher implements PeerNetwork {
             case RELAY ->
                 relay.receiveClientFrame(connection, frame, error -> transport.handleMalformedFrame(connection, error));
             case DIRECTORY_REQUEST -> connection.sendFrame(directoryFrame);
-            case EXPORT -> router.routeClientFrame(connection, frame);
+            case EXPORT, CHANGES -> router.routeClientFrame(connection, frame);
             default -> throw createTypeError(frame, "a client sends after HELLO");
         }
     }

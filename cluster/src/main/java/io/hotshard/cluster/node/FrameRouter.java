@@ -130,14 +130,14 @@ public final class FrameRouter {
         }
     }
 
-    /** Returns null unless frame is for the directory, or is an export without the admin token. */
+    /** Returns null unless frame is for the directory, or reads rows without the admin token. */
     private static @Nullable String findDenial(ClientConnection connection, byte[] frame) {
         if (Frames.getShardId(frame) == DirectoryShard.SHARD_ID) {
             return "shardId=" + Frames.getShardId(frame) + " is not a data shard, and no token gives access to it";
         }
         return Frames.getType(frame) == FrameType.CALLS || connection.isAdministrator()
                 ? null
-                : "an export requires the admin token";
+                : "an export or a change feed requires the admin token";
     }
 
     private void routeClientInput(

@@ -9,6 +9,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -30,5 +31,6 @@ public record MoveContext(
         ToLongFunction<ShardRange> oldestLoanId,
         Consumer<IntPredicate> fenceCanceller,
         Consumer<Runnable> afterCommit,
+        LongSupplier lastLogIndex,
         WriteLimits limits,
         HeapAccounts heap) {}

@@ -1,6 +1,7 @@
 package io.hotshard.engine.move;
 
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
@@ -14,6 +15,7 @@ import io.hotshard.engine.move.MoveMessage.Refusal;
 import io.hotshard.engine.move.MoveTable.Incoming;
 import io.hotshard.engine.move.MoveTable.LastMove;
 import io.hotshard.engine.move.MoveTable.Unscanned;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +138,15 @@ final class MoveDestination {
             context.metadata().raiseCatalogVersion(activate.catalogVersion());
             context.ownership().addPartner(link.getShardId());
             context.ownership().storeClaim(new Claim(move.range().withShardId(links.getLocalShardId()), move.moveId()));
+            HistoryPosition position =
+                    StoredHistory.readPosition(context.effects().getRows());
+            StoredMoves.recordArrival(
+                    context.table(),
+                    new StoredMoves.Arrival(
+                            link.getShardId(),
+                            move.moveId(),
+                            context.lastLogIndex().getAsLong(),
+                            position));
             endMove();
         }
         links.sendAfterCommit(link, new Activated(activate.moveId()));

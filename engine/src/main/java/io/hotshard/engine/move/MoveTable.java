@@ -79,6 +79,9 @@ public final class MoveTable {
     /** See {@link RangeStatus#lostArrivals}. */
     record LostArrivals(List<ShardRange> ranges) {}
 
+    /** The latest moves that this shard has activated, newest first. */
+    record Arrivals(List<StoredMoves.Arrival> arrivals) {}
+
     /** A record type's index is its row's first key. */
     private static final List<Class<?>> RECORD_TYPES = List.of(
             Ranges.class,
@@ -97,7 +100,8 @@ public final class MoveTable {
             Images.class,
             AdoptedClaims.class,
             PartialImage.class,
-            LostArrivals.class);
+            LostArrivals.class,
+            Arrivals.class);
 
     private final EffectWriter effects;
 
@@ -118,6 +122,13 @@ public final class MoveTable {
         int length =
                 rows.get(SystemTables.PARTITION_HASH, SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
         return length == RowStore.ABSENT ? null : Codecs.getCodec(type).decode(new ByteReader(value.toByteArray()));
+    }
+
+    /** Returns null, and leaves value unread, unless the row with tableId and firstKey holds this type. */
+    static <R extends Record> @Nullable R decodeRecord(Class<R> type, int tableId, long firstKey, ByteReader value) {
+        return tableId == SystemTables.MOVES && firstKey == RECORD_TYPES.indexOf(type)
+                ? Codecs.getCodec(type).decode(value)
+                : null;
     }
 
     <R extends Record> void writeRecord(Class<R> type, @Nullable R record) {

@@ -6,9 +6,15 @@ import java.util.Arrays;
 
 /** Many JSON parsers silently round an integer whose magnitude exceeds 2^53 - 1, so RFC 7493 recommends a string. */
 public final class LargeIntegers {
-    private static final byte[] MAX_SAFE_DIGITS = Long.toString((1L << 53) - 1).getBytes(StandardCharsets.US_ASCII);
+    private static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+    private static final byte[] MAX_SAFE_DIGITS =
+            Long.toString(MAX_SAFE_INTEGER).getBytes(StandardCharsets.US_ASCII);
 
     private LargeIntegers() {}
+
+    static boolean isLarge(long value) {
+        return value > MAX_SAFE_INTEGER || value < -MAX_SAFE_INTEGER;
+    }
 
     /** Returns json, which {@link RecordJson} has written, with each such integer as a string. It allocates only if there is one. */
     public static byte[] quoteIntegers(byte[] json) {

@@ -15,12 +15,17 @@ record ResultTranscoder(ByteReader input, JsonGenerator output) {
         for (ValueSchema component : schema.children()) {
             if (input.hasRemaining() && component.readPresence(input)) {
                 output.writeFieldName(component.name());
-                if (component.opaqueId()) {
-                    output.writeString(OpaqueIds.formatId(input.readSignedVarLong()));
-                } else {
-                    copyValue(component);
-                }
+                copyComponent(component);
             }
+        }
+    }
+
+    /** Writes the value of a component that is present. */
+    void copyComponent(ValueSchema component) throws IOException {
+        if (component.opaqueId()) {
+            output.writeString(OpaqueIds.formatId(input.readSignedVarLong()));
+        } else {
+            copyValue(component);
         }
     }
 

@@ -3,6 +3,7 @@ package io.hotshard.server.admin;
 /** The HTTP paths that require the admin token. Each addresses the node that receives it. */
 public final class AdminPaths {
     public static final String STATUS = "/v1/admin/status";
+    public static final String CHANGES = "/v1/admin/changes";
     public static final String VERDICT = "/v1/admin/verdict";
     public static final String CLUSTER_STATE = "/v1/admin/cluster-state";
     /** Followed by the name of a command's type. The node forwards the command to the controller. */

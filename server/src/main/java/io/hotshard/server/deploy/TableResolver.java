@@ -9,6 +9,7 @@ import io.hotshard.cluster.deployment.Release;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.feed.JsonChangeFeed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,19 @@ public final class TableResolver {
                 running.readHistory(nodes::fetchPart).schemas(), running.jar(), nodes::fetchPart, tableName, jarFile);
     }
 
+    public static JsonChangeFeed.Declarations loadRunningDeclarations(ClusterFile cluster) throws IOException {
+        Release running = Deployer.fetchDeployment(new AdminClient(cluster)).engines();
+        LoadedApplication application = loadApplication(running.jar(), new ApplicationPeers(cluster)::fetchPart, null);
+        return new JsonChangeFeed.Declarations(running.version(), application.catalog());
+    }
+
+    private static LoadedApplication loadApplication(
+            @Nullable Blob runningJar, Blob.PartReader parts, @Nullable Path jarFile) throws IOException {
+        return jarFile == null && runningJar != null
+                ? LoadedApplication.loadJar(runningJar.readContent(parts), 0)
+                : LoadedApplication.loadFile(jarFile);
+    }
+
     static Table<?> resolveTable(
             List<Schema> schemas,
             @Nullable Blob runningJar,
@@ -44,10 +58,7 @@ public final class TableResolver {
         if (!tableNames.contains(tableName)) {
             throw new ConfigurationException("table '" + tableName + "' is not one of " + tableNames);
         }
-        LoadedApplication application = jarFile == null && runningJar != null
-                ? LoadedApplication.loadJar(runningJar.readContent(parts), 0)
-                : LoadedApplication.loadFile(jarFile);
-        Table<?> table = application.catalog().findTable(tableName);
+        Table<?> table = loadApplication(runningJar, parts, jarFile).catalog().findTable(tableName);
         if (table == null || !clusterTables.contains(Schema.describeTable(table))) {
             throw new ConfigurationException(
                     "give --application with a jar that declares table '" + tableName + "' as the cluster does");

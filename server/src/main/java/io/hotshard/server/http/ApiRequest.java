@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the decoded query parameters
  */
 public record ApiRequest(String pathSuffix, Map<String, List<String>> parameters, HttpHeaders headers, byte[] body) {
+    /** Throws InvalidArgumentException if the header that decides this is malformed. */
+    public boolean shouldQuoteLargeIntegers() {
+        return CallerHeaders.shouldQuoteLargeIntegers(headers);
+    }
+
     /** Returns the first value of a query parameter, or null. */
     public @Nullable String findParameter(String name) {
         List<String> values = parameters.get(name);

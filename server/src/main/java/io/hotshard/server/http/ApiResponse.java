@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A response. If it has streamedParts, they replace body, and each is sent when it completes. They never fail.
  *
+ * @param producer replaces body unless it is null
  * @param refusal the error, if this delivery had no effect but body says UNKNOWN because another one may have
  */
 public record ApiResponse(
@@ -23,8 +24,10 @@ public record ApiResponse(
         byte[] body,
         Map<String, String> headers,
         List<CompletableFuture<byte[]>> streamedParts,
+        @Nullable BodyProducer producer,
         @Nullable ErrorBody refusal) {
     public static final String JSON_CONTENT_TYPE = "application/json";
+    private static final String JSON_LINES_CONTENT_TYPE = "application/jsonl";
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     public ApiResponse(HttpResponseStatus status, String contentType, byte[] body) {
@@ -32,11 +35,17 @@ public record ApiResponse(
     }
 
     public ApiResponse(HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
-        this(status, contentType, body, headers, List.of(), null);
+        this(status, contentType, body, headers, List.of(), null, null);
     }
 
     static ApiResponse createJsonLines(List<CompletableFuture<byte[]>> lines) {
-        return new ApiResponse(HttpResponseStatus.OK, "application/jsonl", new byte[0], Map.of(), lines, null);
+        return new ApiResponse(
+                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], Map.of(), lines, null, null);
+    }
+
+    public static ApiResponse createJsonStream(BodyProducer lines) {
+        return new ApiResponse(
+                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], Map.of(), List.of(), lines, null);
     }
 
     boolean isOk() {
@@ -59,7 +68,7 @@ public record ApiResponse(
     public ApiResponse withHeader(String name, String value) {
         Map<String, String> newHeaders = new HashMap<>(headers);
         newHeaders.put(name, value);
-        return new ApiResponse(status, contentType, body, newHeaders, streamedParts, refusal);
+        return new ApiResponse(status, contentType, body, newHeaders, streamedParts, producer, refusal);
     }
 
     /** Returns the response to a delivery that had no effect. Its body has the outcome UNKNOWN. */
@@ -71,6 +80,7 @@ public record ApiResponse(
                 body,
                 Map.of(),
                 List.of(),
+                null,
                 new ErrorBody(error, message, Outcome.NOT_APPLIED));
     }
 

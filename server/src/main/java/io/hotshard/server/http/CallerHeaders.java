@@ -22,11 +22,15 @@ final class CallerHeaders {
     CallerHeaders(HttpHeaders headers, PositionHeader positionHeader) {
         this.positionHeader = positionHeader;
         positionsByShardId = positionHeader.parseEntries(headers.getAll(FunctionRoutes.POSITION_HEADER));
+        quotesLargeIntegers = shouldQuoteLargeIntegers(headers);
+    }
+
+    static boolean shouldQuoteLargeIntegers(HttpHeaders headers) {
         String integerType = headers.get(LARGE_INTEGERS_HEADER, "string");
-        quotesLargeIntegers = integerType.equals("string");
-        if (!quotesLargeIntegers && !integerType.equals("number")) {
+        if (!integerType.equals("string") && !integerType.equals("number")) {
             throw new InvalidArgumentException("the " + LARGE_INTEGERS_HEADER + " header must be string or number");
         }
+        return integerType.equals("string");
     }
 
     /** Runs one call of the request, and adapts its response to the caller. */

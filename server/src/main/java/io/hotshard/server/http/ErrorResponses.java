@@ -28,8 +28,8 @@ final class ErrorResponses {
             case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
             case UNKNOWN_FUNCTION -> HttpResponseStatus.NOT_FOUND;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-            case REQUEST_ID_CONFLICT, REQUEST_CANCELLED -> HttpResponseStatus.CONFLICT;
-            case REQUEST_EXPIRED -> HttpResponseStatus.GONE;
+            case REQUEST_ID_CONFLICT, REQUEST_CANCELLED, HISTORY_LOST -> HttpResponseStatus.CONFLICT;
+            case REQUEST_EXPIRED, CURSOR_EXPIRED -> HttpResponseStatus.GONE;
             case COMMIT_MISSING, COMMIT_LOST -> HttpResponseStatus.PRECONDITION_FAILED;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;

@@ -214,7 +214,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             HttpVersion requestVersion,
             boolean keepAliveRequested,
             boolean omitBody) {
-        boolean streamed = !source.streamedParts().isEmpty();
+        BodyProducer producer = source.producer();
+        boolean streamed = producer != null || !source.streamedParts().isEmpty();
         // HTTP/1.0 has no chunks, so closing the connection ends a streamed body.
         boolean chunked = streamed && !requestVersion.equals(HttpVersion.HTTP_1_0);
         boolean keepAlive = keepAliveRequested && (chunked || !streamed);
@@ -234,7 +235,13 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
         Function<Object, ChannelFuture> finishResponse =
                 lastPart -> writeLastPart(context, lastPart, keepAlive).addListener(_ -> admission.finishRequest());
-        if (streamed) {
+        if (producer != null) {
+            HttpUtil.setTransferEncodingChunked(response, chunked);
+            context.writeAndFlush(response);
+            // A stopping node does not wait for a body that need not end.
+            admission.finishRequest();
+            BodyStream.startProducer(context, producer, lastPart -> writeLastPart(context, lastPart, keepAlive));
+        } else if (streamed) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.write(response);
             ChunkWriter.writeParts(context, responseAccount, source.streamedParts(), finishResponse::apply);

@@ -162,6 +162,7 @@ final class ServerPlatform implements NodePlatform {
             data.openShardFiles(shardId);
             ShardReplica replica = opener.openReplica(environment.withDisk(faults.wrapDisk(environment.disk())));
             replica.watchWarmUp(warmingUp);
+            replica.watchNodeLoad(this::getLeaderCallsPerSecond);
             replica.joinLeaderThread(leaderThread);
             return replica;
         };

@@ -1,0 +1,83 @@
+package io.hotshard.client;
+
+import io.hotshard.api.ChangeType;
+import io.hotshard.api.Table;
+import io.hotshard.client.core.ChangeConsumer;
+import io.hotshard.protocol.feed.ChangeReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The committed changes of some tables, in each partition's order. One thread reads it, and any can close it. */
+public final class ChangeFeed implements AutoCloseable {
+    private final EncodedChangeFeed feed;
+    private final Map<Integer, Table<?>> tablesById = new TreeMap<>();
+    private @Nullable RuntimeException decodingFailure;
+    private boolean hasEnded;
+
+    ChangeFeed(EncodedChangeFeed feed, Collection<? extends Table<?>> tables) {
+        this.feed = feed;
+        tables.forEach(table -> tablesById.put(table.getId(), table));
+    }
+
+    /**
+     * Waits up to timeout for changes, and otherwise returns a page without any. It outlasts failures of the cluster.
+     *
+     * @throws HotshardException with CURSOR_EXPIRED or HISTORY_LOST, or with UNAVAILABLE once the feed is closed
+     */
+    public ChangePage readPage(Duration timeout) {
+        if (decodingFailure != null) {
+            throw decodingFailure;
+        }
+        ChangeConsumer.EncodedPage page = feed.readPage(timeout);
+        List<Change> changes = new ArrayList<>();
+        try {
+            for (byte[] chunk : page.chunks()) {
+                for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
+                    decodeChange(reader, changes);
+                }
+            }
+        } catch (RuntimeException e) {
+            // A later page's cursor would skip this one.
+            decodingFailure = e;
+            throw e;
+        }
+        hasEnded = page.isLast();
+        return new ChangePage(changes, page.cursor());
+    }
+
+    /** Returns whether the last page has met the condition of {@link ChangeFeedOptions#withExitWhenIdle}. */
+    public boolean hasEnded() {
+        return hasEnded;
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+    }
+
+    private void decodeChange(ChangeReader reader, List<Change> changes) {
+        ChangeType type = reader.getType();
+        long hash = reader.getPartitionHash();
+        if (type == ChangeType.RESET) {
+            for (Table<?> table : tablesById.values()) {
+                changes.add(new Change(type, table, List.of(), null, hash, reader.getLastHash(), 0, 0));
+            }
+            return;
+        }
+        Table<?> table = Objects.requireNonNull(tablesById.get(reader.getTableId()));
+        long partitionId = table.getPartitionKind().getPartitionId(hash);
+        List<Long> key = List.of(partitionId, reader.getFirstKey(), reader.getSecondKey())
+                .subList(0, 1 + table.getKeyCount());
+        Record row = type == ChangeType.DELETE
+                ? null
+                : table.getRowCodec()
+                        .decodeRow(partitionId, reader.getFirstKey(), reader.getSecondKey(), reader.getValue());
+        changes.add(new Change(type, table, key, row, hash, hash, reader.getTimeMs(), reader.getCommitId()));
+    }
+}

@@ -1,0 +1,342 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.RateLimitedLog;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.ChangeWriter;
+import io.hotshard.protocol.feed.RangeCursor;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A consumer of the change feed without I/O. It reads all shards into one buffer, whose content ends at its cursor. One
+ * thread makes all calls and delivers all connection events, and calls {@link #poll} after each group of them.
+ */
+public final class ChangeConsumer {
+    /** Each chunk is the output of a {@link ChangeWriter}. No page follows the last. */
+    public record EncodedPage(List<byte[]> chunks, String cursor, boolean isLast) {}
+
+    // Together these allow 2,000 requests a second.
+    private static final long INTERVAL_NS_PER_SHARD = TimeUnit.SECONDS.toNanos(1) / 1_500;
+    private static final long LARGE_REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / 500;
+
+    /** This many shards with a backlog each get a large part of the buffer at a time. */
+    private static final int MAX_LARGE_REQUESTS = 4;
+
+    /** How long the start waits for a shard to check its part of the cursor. */
+    private static final long CHECK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Longer than an election, which needs no operator's attention. */
+    private static final long MIN_LOGGED_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final RateLimitedLog waitLog =
+            new RateLimitedLog(LoggerFactory.getLogger(ChangeConsumer.class)::warn, "The change feed waits");
+    private final Subscription subscription;
+    private final UUID clusterId;
+    private final Clock clock;
+    private final ConnectionPool pool;
+    private final long checkDeadlineNs;
+
+    /** In the order of their last large requests. */
+    private final Map<Integer, ShardFeed> shardsById = new LinkedHashMap<>();
+
+    private final Set<ShardFeed> shardsWithLargeRequest = new HashSet<>();
+
+    /** The unlocated ranges whose shard the directory must name. */
+    private final List<RangeCursor> unroutedCursors = new ArrayList<>();
+
+    private List<byte[]> chunks = new ArrayList<>();
+    private long bufferedBytes;
+    private long nextLargeRequestNs = Long.MIN_VALUE;
+    private @Nullable HotshardException failure;
+
+    /** Throws InvalidArgumentException if the subscription's cursor is malformed, or does not match it. */
+    public ChangeConsumer(
+            Map<Integer, String> seedAddressesByNodeId,
+            @Nullable UUID clusterId,
+            String token,
+            Subscription subscription,
+            Connector connector,
+            Clock clock,
+            RandomGenerator random) {
+        this.subscription = subscription;
+        this.clusterId = Objects.requireNonNullElse(clusterId, FeedCursor.UNKNOWN_CLUSTER);
+        this.clock = clock;
+        this.checkDeadlineNs = clock.getMonotonicNs() + CHECK_TIMEOUT_NS;
+        this.pool = new ConnectionPool(
+                seedAddressesByNodeId, clusterId, token, connector, clock, random, new EventHandler());
+        String cursorText = subscription.cursor();
+        if (cursorText == null) {
+            ShardRange slice = Objects.requireNonNullElse(subscription.slice(), RangeMap.UNASSIGNED.findRange(0));
+            addCursor(RangeCursor.createUnlocated(slice, subscription.snapshot()));
+            return;
+        }
+        FeedCursor cursor = FeedCursor.parseText(cursorText);
+        cursor.checkCoverage(subscription);
+        if (cursor.isOfAnotherCluster(this.clusterId)) {
+            failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
+        } else {
+            cursor.ranges().forEach(this::addCursor);
+        }
+    }
+
+    /** Sends requests and times them out. Returns the monotonic time by which to call it again. */
+    public long poll() {
+        if (failure != null) {
+            return Long.MAX_VALUE;
+        }
+        long nowNs = clock.getMonotonicNs();
+        pool.poll(nowNs);
+        Directory directory = pool.getDirectory();
+        long wakeTimeNs = Long.MAX_VALUE;
+        if (directory != null) {
+            routeCursors(directory);
+            for (ShardFeed shard : List.copyOf(shardsById.values())) {
+                wakeTimeNs = Math.min(wakeTimeNs, pollShard(shard, directory, nowNs));
+            }
+        }
+        return unroutedCursors.isEmpty() || directory == null ? Math.min(wakeTimeNs, pool.getNextCheckTimeNs()) : nowNs;
+    }
+
+    /** Returns whether {@link #takePage} may be called. The feed then includes every later commit. */
+    public boolean isStarted() {
+        return failure != null
+                || (hasCursor()
+                        && (clock.getMonotonicNs() >= checkDeadlineNs
+                                || shardsById.values().stream().allMatch(ShardFeed::hasAnswered)));
+    }
+
+    /** Returns whether {@link #takePage} would return changes, return the last page, or throw. */
+    public boolean hasPage() {
+        return !chunks.isEmpty() || failure != null || hasEnded();
+    }
+
+    /** Returns the error that has ended the feed, or null. The buffered changes precede it. */
+    public @Nullable HotshardException getFailure() {
+        return failure;
+    }
+
+    /** Returns the buffered changes, of which there can be none, or else throws the failure. */
+    public EncodedPage takePage() {
+        if (failure != null && chunks.isEmpty()) {
+            throw failure;
+        }
+        routeCursors(Objects.requireNonNull(pool.getDirectory()));
+        List<RangeCursor> cursors = listCursors()
+                .sorted(Comparator.comparingLong(cursor -> cursor.range().firstHash()))
+                .toList();
+        EncodedPage page = new EncodedPage(
+                chunks, new FeedCursor(clusterId, subscription.tableIds(), cursors).formatText(), hasEnded());
+        chunks = new ArrayList<>();
+        bufferedBytes = 0;
+        return page;
+    }
+
+    /** Explains why the consumer has not started, or makes no progress. */
+    public String describeWait() {
+        return shardsById.values().stream()
+                .filter(shard -> pool.getDirectory() != null)
+                .min(Comparator.comparingLong(ShardFeed::getFailureStartNs))
+                .map(ShardFeed::describeFailure)
+                .orElseGet(() -> "no node has answered" + pool.describeFailures(pool.getNodes()));
+    }
+
+    public void close() {
+        failure = new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the change feed is closed");
+        chunks.clear();
+        List.copyOf(pool.getNodes()).forEach(node -> node.closeConnection("the change feed is closed"));
+    }
+
+    /** A snapshot makes up for the commits that precede a range's first position. */
+    private boolean hasCursor() {
+        return pool.getDirectory() != null
+                && listCursors().noneMatch(cursor -> cursor.isUnlocated() && cursor.snapshotKey() == null);
+    }
+
+    private boolean hasEnded() {
+        return subscription.exitWhenIdle()
+                && failure == null
+                && unroutedCursors.isEmpty()
+                && shardsById.values().stream().allMatch(ShardFeed::hasReachedPresent);
+    }
+
+    private Stream<RangeCursor> listCursors() {
+        return Stream.concat(
+                unroutedCursors.stream(), shardsById.values().stream().flatMap(shard -> shard.getCursors().stream()));
+    }
+
+    private void addCursor(RangeCursor cursor) {
+        int shardId = cursor.range().shardId();
+        if (shardId == Frames.NO_SHARD) {
+            unroutedCursors.add(cursor);
+        } else {
+            shardsById.computeIfAbsent(shardId, id -> new ShardFeed(id, pool)).addCursor(cursor);
+        }
+    }
+
+    private void routeCursors(Directory directory) {
+        for (RangeCursor cursor : unroutedCursors) {
+            divideCursor(cursor, directory.getRangeMap().getRanges()).forEach(this::addCursor);
+        }
+        unroutedCursors.clear();
+    }
+
+    private static List<RangeCursor> divideCursor(RangeCursor cursor, List<ShardRange> ranges) {
+        return ranges.stream()
+                .map(cursor::intersectWith)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private long pollShard(ShardFeed shard, Directory directory, long nowNs) {
+        if (shard.shardId < directory.getShardCount()
+                && directory.getReplicaNodeIds(shard.shardId).isEmpty()) {
+            abandonShard(shard);
+        }
+        if (shard.isAwaitingReply() && nowNs >= shard.getDueTimeNs(0)) {
+            shard.handleTimeout(nowNs);
+        }
+        if (shard.isAwaitingReply()) {
+            return shard.getDueTimeNs(0);
+        }
+        if (shardsWithLargeRequest.remove(shard)) {
+            // The shards that have waited longer come first in the next poll.
+            return nowNs;
+        }
+        if (bufferedBytes >= subscription.bufferBytes()) {
+            return Long.MAX_VALUE;
+        }
+        long largeTimeNs = shard.hasMore() && shardsWithLargeRequest.size() < MAX_LARGE_REQUESTS
+                ? Math.max(nextLargeRequestNs, shard.getDueTimeNs(0))
+                : Long.MAX_VALUE;
+        long dueTimeNs = Math.min(largeTimeNs, shard.getDueTimeNs(INTERVAL_NS_PER_SHARD * shardsById.size()));
+        return nowNs < dueTimeNs ? dueTimeNs : sendRequest(shard, nowNs >= largeTimeNs, nowNs);
+    }
+
+    private long sendRequest(ShardFeed shard, boolean isLarge, long nowNs) {
+        if (shard.getFailureStartNs() <= nowNs - MIN_LOGGED_WAIT_NS) {
+            waitLog.logWarning(nowNs, shard::describeFailure);
+        }
+        int shareCount = isLarge ? MAX_LARGE_REQUESTS : Math.max(MAX_LARGE_REQUESTS, shardsById.size());
+        long wakeTimeNs = shard.sendRequest(subscription, subscription.bufferBytes() / shareCount, nowNs);
+        if (isLarge && shard.isAwaitingReply()) {
+            nextLargeRequestNs = nowNs + LARGE_REQUEST_INTERVAL_NS;
+            shardsWithLargeRequest.add(shard);
+            shardsById.remove(shard.shardId);
+            shardsById.put(shard.shardId, shard);
+        }
+        return shard.isAwaitingReply() ? shard.getDueTimeNs(0) : wakeTimeNs;
+    }
+
+    private void abandonShard(ShardFeed shard) {
+        unroutedCursors.addAll(shard.removeCursors(RangeCursor::isUnlocated));
+        for (RangeCursor cursor : shard.getCursors()) {
+            failRange(cursor.range(), ErrorCode.CURSOR_EXPIRED, "shardId=" + shard.shardId + " has been removed");
+        }
+    }
+
+    private void handleReply(ShardFeed shard, NodeConnection node, ChangeMessage reply) {
+        long nowNs = clock.getMonotonicNs();
+        if (reply instanceof ChangeMessage.Page page) {
+            shard.recordPage(page, nowNs);
+            shard.removeCursors(cursor -> true);
+            page.ranges().forEach(this::addCursor);
+            addChunk(page.changes());
+        } else if (reply instanceof ChangeMessage.Present present) {
+            shard.recordPresent(present);
+            for (RangeCursor cursor : shard.removeCursors(RangeCursor::isUnlocated)) {
+                for (RangeCursor part : divideCursor(cursor, present.claims())) {
+                    boolean isOwned = part.range().shardId() == shard.shardId;
+                    addCursor(isOwned ? part.withPosition(present.logIndex(), present.position()) : part);
+                }
+            }
+        } else if (reply instanceof ChangeMessage.Failure refusal) {
+            CallError error = refusal.error();
+            ShardRange range = error.redirect();
+            shard.recordFailure(error.message(), nowNs);
+            if (range != null
+                    && (error.code() == ErrorCode.HISTORY_LOST || shard.recordExpiry(range, node.getNodeId()))) {
+                failRange(range, error.code(), error.message());
+            } else if (range == null && !error.code().isRetryable()) {
+                failure = new HotshardException(error.code(), Outcome.NOT_APPLIED, error.message());
+            }
+        }
+    }
+
+    private void failRange(ShardRange range, ErrorCode code, String cause) {
+        if (!subscription.reset()) {
+            failure = new HotshardException(
+                    code,
+                    Outcome.NOT_APPLIED,
+                    cause + "; the option reset continues with a snapshot from firstHash=" + range.firstHash()
+                            + " to lastHash=" + range.lastHash());
+            return;
+        }
+        ShardFeed shard = shardsById.get(range.shardId());
+        if (shard != null) {
+            shard.removeCursors(cursor -> cursor.range().equals(range));
+        }
+        addChunk(ChangeWriter.encodeReset(range));
+        unroutedCursors.add(RangeCursor.createUnlocated(range, true));
+    }
+
+    private void addChunk(byte[] chunk) {
+        if (chunk.length > 0) {
+            chunks.add(chunk);
+            bufferedBytes += chunk.length;
+        }
+    }
+
+    private final class EventHandler implements ConnectionPool.Handler {
+        @Override
+        public void handleReplies(NodeConnection node, byte[] frame) {
+            if (Frames.getType(frame) != FrameType.CHANGES) {
+                throw new MalformedDataException("a consumer makes no calls");
+            }
+            ChangeMessage reply = ChangeMessage.decodeFrame(frame);
+            ShardFeed shard = shardsById.get(Frames.getShardId(frame));
+            if (shard != null && failure == null && shard.isAwaitedReply(node, reply)) {
+                handleReply(shard, node, reply);
+            }
+        }
+
+        @Override
+        public void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls) {
+            shardsById.values().forEach(shard -> shard.handleDisconnect(node, clock.getMonotonicNs()));
+        }
+
+        @Override
+        public void handleRefusal(CallError error) {
+            failure = new HotshardException(error.code(), Outcome.NOT_APPLIED, error.message());
+        }
+
+        @Override
+        public void handleDirectory(Directory directory) {}
+
+        @Override
+        public void handleRelayNotice(NodeConnection node, RelayFrame notice) {}
+    }
+}

@@ -1,0 +1,91 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.RangeCursor;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * How far a consumer has read. Its text is URL-safe Base64 of
+ *
+ * <pre>
+ * version:1 clusterId:16 tableIds ranges checksum:4
+ * </pre>
+ *
+ * @param clusterId UNKNOWN_CLUSTER if the cluster file has none
+ * @param ranges cover the consumer's slice, in ascending order
+ */
+record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> ranges) {
+    static final UUID UNKNOWN_CLUSTER = new UUID(0, 0);
+    private static final int VERSION = 1;
+
+    /** Throws InvalidArgumentException unless {@link #formatText} has returned text. */
+    static FeedCursor parseText(String text) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            ByteReader reader = new ByteReader(bytes);
+            int version = reader.readByte();
+            if (version != VERSION) {
+                throw new MalformedDataException("version=" + version + " is not " + VERSION);
+            }
+            FeedCursor cursor = new FeedCursor(
+                    new UUID(reader.readLong(), reader.readLong()),
+                    BitSet.valueOf(reader.readSizedBytes()),
+                    RangeCursor.decodeList(reader));
+            if (computeChecksum(bytes, reader.getPosition()) != reader.readInt() || reader.hasRemaining()) {
+                throw new MalformedDataException("its checksum does not match");
+            }
+            return cursor;
+        } catch (IllegalArgumentException | MalformedDataException e) {
+            throw new InvalidArgumentException("cursor is not a complete cursor of a change feed: " + e.getMessage());
+        }
+    }
+
+    String formatText() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(VERSION);
+        writer.writeLong(clusterId.getMostSignificantBits());
+        writer.writeLong(clusterId.getLeastSignificantBits());
+        writer.writeSizedBytes(tableIds.toByteArray());
+        RangeCursor.encodeList(ranges, writer);
+        writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+
+    ShardRange getSlice() {
+        return new ShardRange(
+                ranges.get(0).range().firstHash(),
+                ranges.get(ranges.size() - 1).range().lastHash(),
+                Frames.NO_SHARD);
+    }
+
+    boolean isOfAnotherCluster(UUID currentClusterId) {
+        return !clusterId.equals(currentClusterId)
+                && !List.of(clusterId, currentClusterId).contains(UNKNOWN_CLUSTER);
+    }
+
+    /** Throws InvalidArgumentException if continuing would omit earlier changes that subscription selects. */
+    void checkCoverage(Subscription subscription) {
+        if (!subscription.tableIds().stream().allMatch(tableIds::get)) {
+            throw new InvalidArgumentException("cursor is of a feed with tableIds=" + tableIds + ", not "
+                    + subscription.tableIds() + "; read further tables with a feed of their own");
+        }
+        if (subscription.slice() != null && !getSlice().equals(subscription.slice())) {
+            throw new InvalidArgumentException("cursor is of a feed with another slice");
+        }
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+}

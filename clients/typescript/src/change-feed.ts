@@ -1,0 +1,168 @@
+import http from "node:http";
+import https from "node:https";
+import { setTimeout as sleep } from "node:timers/promises";
+import { getErrorMessage, HotshardError, type ErrorCode } from "./errors.js";
+import { parseJson } from "./json.js";
+import type { NodeSelector } from "./node-selector.js";
+import { computeRetryDelayMs, isRetryable } from "./retry.js";
+import { createUrl, readText } from "./transport.js";
+
+/** A node checks a cursor within 2 s, and then sends a line at least once a second. */
+const READ_TIMEOUT_MS = 4000;
+
+export interface ChangeFeedOptions {
+  /** The adminToken of cluster.json. */
+  readonly adminToken: string;
+  /** Also delivers the rows that exist. A cursor overrides this. */
+  readonly snapshot?: boolean;
+  /** Continues after the page with this cursor. */
+  readonly cursor?: string;
+  /** Reads part I of N equal parts of the partitions, numbered from 0. */
+  readonly slice?: `${number}/${number}`;
+  /** Replaces the errors CURSOR_EXPIRED and HISTORY_LOST with a RESET and a snapshot of the affected range. */
+  readonly reset?: boolean;
+  /** Ends the feed once it has delivered its snapshot and all changes from before its start. */
+  readonly exitWhenIdle?: boolean;
+  /** Ends the feed with CANCELLED. */
+  readonly signal?: AbortSignal;
+}
+
+export interface RowChange {
+  readonly type: "SNAPSHOT" | "PUT" | "DELETE";
+  readonly table: string;
+  readonly key: Record<string, bigint | string>;
+  /** Absent in a DELETE. */
+  readonly row?: Record<string, unknown>;
+  readonly partitionHash: bigint;
+  readonly timeMs: bigint;
+  readonly commitId: bigint;
+}
+
+/** The consumer must discard its rows whose partitionHash is in this range. A snapshot of the range follows. */
+export interface RangeReset {
+  readonly type: "RESET";
+  readonly firstHash: bigint;
+  readonly lastHash: bigint;
+}
+
+export type Change = RowChange | RangeReset;
+
+export interface ChangePage {
+  readonly changes: Change[];
+  readonly cursor: string;
+}
+
+interface ErrorBody {
+  readonly error: ErrorCode;
+  readonly message: string;
+}
+
+type Line = Change | { type: "CURSOR"; cursor: string } | ({ type: "ERROR" } & ErrorBody);
+
+export interface FeedContext {
+  readonly nodes: NodeSelector;
+  readonly caCertificate?: string;
+  readonly startTimeoutMs: number;
+  readonly closeSignal: AbortSignal;
+}
+
+/** Reads from one node at a time. After a failure, it continues from the last whole page on another. */
+export async function* readChangeFeed(
+  context: FeedContext,
+  tables: readonly string[],
+  options: ChangeFeedOptions,
+): AsyncGenerator<ChangePage, void> {
+  const signal = AbortSignal.any([context.closeSignal, ...(options.signal ? [options.signal] : [])]);
+  const failedUrls = new Set<string>();
+  let { cursor } = options;
+  let deadlineMs = performance.now() + context.startTimeoutMs;
+  for (let retryIndex = 0; !signal.aborted; retryIndex++) {
+    const nodeUrl = context.nodes.selectNode(performance.now(), failedUrls);
+    try {
+      for await (const page of readPages(context, nodeUrl, tables, { ...options, cursor, signal })) {
+        cursor = page.cursor;
+        deadlineMs = Infinity;
+        retryIndex = 0;
+        failedUrls.clear();
+        signal.throwIfAborted();
+        yield page;
+      }
+      return;
+    } catch (error) {
+      if (error instanceof HotshardError && !isRetryable(error.code)) {
+        throw error;
+      }
+      if (performance.now() >= deadlineMs) {
+        throw createError({ error: "UNAVAILABLE", message: `${nodeUrl}: ${getErrorMessage(error)}` });
+      }
+      failedUrls.add(nodeUrl);
+      await sleep(computeRetryDelayMs(retryIndex, 0));
+    }
+  }
+  throw createError({ error: "CANCELLED", message: "the client is closed, or the signal is aborted" });
+}
+
+async function* readPages(
+  context: FeedContext,
+  nodeUrl: string,
+  tables: readonly string[],
+  { adminToken, signal, ...selection }: ChangeFeedOptions,
+): AsyncGenerator<ChangePage, void> {
+  const url = createUrl(nodeUrl, "/v1/admin/changes");
+  const request = (url.protocol === "https:" ? https : http).request(url, {
+    method: "POST",
+    headers: {
+      authorization: `Bearer ${adminToken}`,
+      "content-type": "application/json",
+      "hotshard-large-integers": "number",
+    },
+    agent: false,
+    ca: context.caCertificate,
+    signal,
+  });
+  // The timer does not run while the caller processes a page.
+  const startTimer = () => setTimeout(() => request.destroy(new Error("no response")), READ_TIMEOUT_MS);
+  let timer = startTimer();
+  try {
+    const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+      request.on("response", resolve).on("error", reject);
+      request.end(JSON.stringify({ tables, ...selection }));
+    });
+    if (response.statusCode !== 200) {
+      throw parseError(response.statusCode, await readText(response));
+    }
+    let changes: Change[] = [];
+    let partialLine = "";
+    for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
+      timer.refresh();
+      const texts = (partialLine + chunk).split("\n");
+      partialLine = texts.pop() ?? "";
+      for (const line of texts.map((text) => parseJson(text) as Line)) {
+        if (line.type === "ERROR") {
+          throw createError(line);
+        } else if (line.type === "CURSOR") {
+          clearTimeout(timer);
+          yield { changes, cursor: line.cursor };
+          changes = [];
+          timer = startTimer();
+        } else {
+          changes.push(line);
+        }
+      }
+    }
+  } finally {
+    clearTimeout(timer);
+    request.destroy();
+  }
+}
+
+/** A proxy's error page is a reason to try another node. */
+function parseError(statusCode: number | undefined, bodyText: string): Error {
+  return bodyText.startsWith('{"error":')
+    ? createError(parseJson(bodyText) as ErrorBody)
+    : new Error(`HTTP ${String(statusCode)} with a body that is not Hotshard's`);
+}
+
+function createError({ error, message }: ErrorBody): HotshardError {
+  return new HotshardError(error, "NOT_APPLIED", "", message);
+}

@@ -1,0 +1,80 @@
+package io.hotshard.cluster.feed;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.engine.move.Claim;
+import io.hotshard.engine.move.StoredMoves;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.RangeCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The system rows of one batch that determine how its other effects are delivered. */
+final class BatchSummary implements EffectSink {
+    private final List<ShardRange> adoptedRanges = new ArrayList<>();
+    private BatchCounters counters = BatchCounters.NONE;
+    private @Nullable List<Claim> claims;
+    private @Nullable HistoryPosition termStart;
+    private HistoryPosition previousTermEnd = HistoryPosition.NONE;
+
+    BatchSummary(byte[] batch) {
+        BatchFormat.applyBatch(batch, this);
+    }
+
+    BatchCounters getCounters() {
+        return counters;
+    }
+
+    /** Returns the claims at the end of the batch, or null if it has not changed them. */
+    @Nullable
+    List<Claim> getClaims() {
+        return claims;
+    }
+
+    /** Returns false if the batch does not directly follow cursor, or if a recovery replaces the range's history in it. */
+    boolean continuesHistory(RangeCursor cursor) {
+        return (termStart == null
+                        || termStart.isInSameTerm(cursor.position())
+                        || previousTermEnd.equals(cursor.position()))
+                && !cursor.range().overlapsAny(adoptedRanges);
+    }
+
+    /** Returns the batch's position, given that of its predecessor. */
+    HistoryPosition getPosition(HistoryPosition previous) {
+        return Objects.requireNonNullElse(termStart, previous).withLastId(counters.lastId());
+    }
+
+    @Override
+    public void putRow(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
+        if (!SystemTables.isSystemTable(tableId)) {
+            return;
+        }
+        ByteReader reader = new ByteReader(value, offset, length);
+        if (BatchCounters.isCountersRow(tableId, firstKey)) {
+            counters = BatchCounters.decodeRow(reader);
+        } else if (StoredHistory.isTermStartRow(tableId, firstKey)) {
+            termStart = HistoryPosition.decode(reader);
+        } else if (StoredHistory.isTermEndRow(tableId, firstKey)) {
+            previousTermEnd = HistoryPosition.decode(reader);
+        } else if (tableId == SystemTables.MOVES) {
+            List<Claim> newClaims = StoredMoves.decodeClaims(tableId, firstKey, reader);
+            claims = newClaims == null ? claims : newClaims;
+            adoptedRanges.addAll(StoredMoves.decodeAdoptedRanges(tableId, firstKey, reader));
+        }
+    }
+
+    @Override
+    public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {}
+
+    @Override
+    public void addResult(
+            long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {}
+}

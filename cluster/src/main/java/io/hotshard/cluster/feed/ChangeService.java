@@ -1,0 +1,99 @@
+package io.hotshard.cluster.feed;
+
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.LeaderAccess;
+import io.hotshard.engine.ShardEngine;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.engine.move.Claim;
+import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.log.SegmentedLog;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.agrona.collections.MutableInteger;
+
+/**
+ * Answers the CHANGES frames for one replica. It holds nothing for a consumer but its current request, so a consumer that
+ * stalls costs nothing. Shard thread only. See journal/design/change-feed.md.
+ */
+public final class ChangeService {
+    /** Bounds the memory of entries, and the delay of the replica's other reads. */
+    private static final int MAX_CONCURRENT_READS = 2;
+
+    private final ShardEngine engine;
+    private final Clock clock;
+    private final ChangeSource source;
+    private final Map<ClientConnection, PendingRead> readsByConnection = new LinkedHashMap<>();
+    private final Map<ClientConnection, ChangeMessage.Locate> locatesByConnection = new LinkedHashMap<>();
+    private final MutableInteger readCount = new MutableInteger();
+
+    /** nodeCallsPerSecond returns the call rate of all leaders on this node. */
+    public ChangeService(
+            EngineContext context, ShardEngine engine, SegmentedLog log, Disk disk, LongSupplier nodeCallsPerSecond) {
+        this.engine = engine;
+        this.clock = context.clock();
+        this.source = new ChangeSource(context, new LogReader(engine.getReplica(), log), disk, nodeCallsPerSecond);
+    }
+
+    /** A request replaces the one of its connection that is still waiting. */
+    public void receiveFrame(ClientConnection connection, byte[] frame) {
+        switch (ChangeMessage.decodeFrame(frame)) {
+            case ChangeMessage.Locate locate -> locatesByConnection.put(connection, locate);
+            case ChangeMessage.Read read ->
+                readsByConnection.put(connection, new PendingRead(source, connection, read, clock.getMonotonicNs()));
+            default -> throw new MalformedDataException("a client's CHANGES frame must hold a request");
+        }
+    }
+
+    /** Runs between batches. Returns when the next step is due, or Long.MAX_VALUE if other events will prompt it. */
+    public long poll(long nowNs) {
+        if (readsByConnection.isEmpty() && locatesByConnection.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long deadlineNs = locatesByConnection.isEmpty() ? Long.MAX_VALUE : nowNs;
+        Iterator<PendingRead> reads = readsByConnection.values().iterator();
+        while (reads.hasNext() && readCount.get() < MAX_CONCURRENT_READS && deadlineNs > nowNs) {
+            PendingRead read = reads.next();
+            deadlineNs = Math.min(deadlineNs, read.poll(nowNs, readCount));
+            if (read.isAnswered()) {
+                reads.remove();
+            }
+        }
+        locatesByConnection.forEach(this::locatePresent);
+        locatesByConnection.clear();
+        return deadlineNs;
+    }
+
+    public FeedStatus getStatus() {
+        return new FeedStatus(
+                source.lag.getPageCount(),
+                source.lag.getMaxLagMs(clock.getMonotonicNs()),
+                source.log.log().getRetainedLog().getSizeBytes());
+    }
+
+    private void locatePresent(ClientConnection connection, ChangeMessage.Locate request) {
+        RangeStatus ranges = engine.getRangeStatus();
+        boolean isServing = ranges != null
+                && !ranges.recovering()
+                && !engine.getHistoryStatus().witnesses().suspended();
+        LeaderAccess leader = isServing ? engine.openLeaderAccess() : null;
+        if (leader == null) {
+            CallError error = source.createRefusal("does not lead, or has yet to recover");
+            connection.sendFrame(new ChangeMessage.Failure(request.requestId(), error).encodeFrame(source.shardId));
+            return;
+        }
+        ChangeMessage present = new ChangeMessage.Present(
+                request.requestId(),
+                source.replica.getAppliedPosition().index(),
+                StoredHistory.readPosition(source.store.getRows()),
+                leader.claims().stream().map(Claim::range).toList());
+        leader.afterCommit().accept(() -> connection.sendFrame(present.encodeFrame(source.shardId)));
+    }
+}

@@ -1,0 +1,123 @@
+package io.hotshard.cluster.feed;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.engine.move.StoredMoves;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SourceCost;
+import io.hotshard.replication.Replica;
+import io.hotshard.replication.ReplicaStatus;
+import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.rows.RowStore;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether one replica can continue a consumer's cursors. Shard thread only. */
+final class ChangeSource {
+    final int shardId;
+    final Replica replica;
+    final LogReader log;
+    final ShardStore store;
+    final Disk disk;
+    final LagMeter lag = new LagMeter();
+    private final int nodeId;
+    private final LongSupplier nodeCallsPerSecond;
+
+    ChangeSource(EngineContext context, LogReader log, Disk disk, LongSupplier nodeCallsPerSecond) {
+        this.shardId = context.shardId();
+        this.nodeId = context.nodeId();
+        this.store = context.store();
+        this.replica = log.replica();
+        this.log = log;
+        this.disk = disk;
+        this.nodeCallsPerSecond = nodeCallsPerSecond;
+    }
+
+    SourceCost getCost() {
+        if (nodeCallsPerSecond.getAsLong() >= ControlOptions.DEFAULT_HOT_CALLS_PER_SECOND) {
+            return SourceCost.HOT_NODE;
+        }
+        return replica.getLeaderNodeId() == nodeId ? SourceCost.LEADER : SourceCost.FOLLOWER;
+    }
+
+    /** Returns why this replica cannot serve request now, or null. Its rows are then consistent. */
+    @Nullable
+    CallError findError(ChangeMessage.Read request) {
+        ReplicaStatus status = replica.getStatus();
+        if (!status.verified() || status.leaderNodeId() == Frames.NO_NODE) {
+            return createRefusal("has no leader, or has yet to catch up");
+        }
+        if (store.isLoadingRows()
+                || status.appliedIndex() < store.getCheckpointEndPosition().index()) {
+            return createRefusal("has yet to replay the log through its checkpoint's end");
+        }
+        for (RangeCursor cursor : locateArrivals(request.ranges())) {
+            CallError error = findCursorError(cursor);
+            if (error != null) {
+                return error;
+            }
+        }
+        return getCost().compareTo(request.maxCost()) > 0 ? createRefusal("has sourceCost=" + getCost()) : null;
+    }
+
+    /** Gives each cursor with a handoff the position before its activation batch, if this replica has applied that. */
+    List<RangeCursor> locateArrivals(List<RangeCursor> cursors) {
+        return cursors.stream().map(this::locateArrival).toList();
+    }
+
+    CallError createRefusal(String reason) {
+        String message = "the replica of shardId=" + shardId + " on nodeId=" + nodeId + " " + reason;
+        return new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message);
+    }
+
+    CallError createLossError(ShardRange range) {
+        return createRangeError(ErrorCode.HISTORY_LOST, range, "has lost commits on which the cursor depends");
+    }
+
+    private RangeCursor locateArrival(RangeCursor cursor) {
+        RangeCursor.Handoff handoff = cursor.handoff();
+        StoredMoves.Arrival arrival = handoff == null ? null : StoredMoves.findArrival(store.getRows(), handoff);
+        return arrival == null ? cursor : cursor.withPosition(arrival.logIndex(), arrival.position());
+    }
+
+    private @Nullable CallError findCursorError(RangeCursor cursor) {
+        RowStore rows = store.getRows();
+        RangeCursor.Handoff handoff = cursor.handoff();
+        if (cursor.logIndex() == RangeCursor.NO_INDEX) {
+            if (handoff == null || StoredMoves.canStillArrive(rows, handoff, cursor.range())) {
+                return null;
+            }
+            return StoredMoves.hasDroppedArrivals(rows) ? createExpiryError(cursor) : createLossError(cursor.range());
+        }
+        HistoryPosition last = StoredHistory.readPosition(rows);
+        boolean hasReachedCursor = last.lastId() >= cursor.position().lastId()
+                || last.term() > cursor.position().term()
+                || replica.getAppliedPosition().index() >= cursor.logIndex();
+        // A recovery can also replace the entries that follow the cursor's last batch.
+        boolean hasSkippedBatch =
+                last.isAfter(cursor.position()) && replica.getAppliedPosition().index() <= cursor.logIndex();
+        if ((hasReachedCursor && !StoredHistory.containsPosition(rows, cursor.position())) || hasSkippedBatch) {
+            return createLossError(cursor.range());
+        }
+        return log.canReadAfter(cursor.logIndex()) ? null : createExpiryError(cursor);
+    }
+
+    private CallError createExpiryError(RangeCursor cursor) {
+        return createRangeError(ErrorCode.CURSOR_EXPIRED, cursor.range(), "no longer has the changes after the cursor");
+    }
+
+    private CallError createRangeError(ErrorCode code, ShardRange range, String problem) {
+        String message = "shardId=" + shardId + " " + problem;
+        return new CallError(code, Outcome.NOT_APPLIED, message, 0, Frames.NO_NODE, 0, range);
+    }
+}

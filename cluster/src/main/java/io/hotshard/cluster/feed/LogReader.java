@@ -1,0 +1,61 @@
+package io.hotshard.cluster.feed;
+
+import io.hotshard.replication.Replica;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.SegmentedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads a replica's committed entries, compacted or not. It keeps nothing between reads. Shard thread only. */
+public record LogReader(Replica replica, SegmentedLog log) {
+    /** Counted for each entry besides its payload. */
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** Returns the last entry that is both committed and applied, so that the rows are never older than a read. */
+    public long getReadableIndex() {
+        return Math.min(
+                Math.min(replica.getCommitIndex(), replica.getAppliedPosition().index()), log.getLastIndex());
+    }
+
+    /** Returns false if this replica has released the entry that follows index, or has never had it. */
+    public boolean canReadAfter(long index) {
+        return index >= log.getStartPosition().index() || log.getRetainedLog().containsEntry(index + 1);
+    }
+
+    /** Returns about the size of the entries after index, or Long.MAX_VALUE if some are compacted. */
+    public long getBytesAfter(long index) {
+        return index < log.getStartPosition().index() ? Long.MAX_VALUE : log.getBytesAfter(index);
+    }
+
+    /**
+     * Passes onRead about maxBytes of the consecutive entries after afterIndex that are readable now. A concurrent
+     * compaction can shorten the list, even to none. If there is nothing to read, onRead runs before this returns.
+     */
+    public void readEntries(long afterIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+        continueRead(afterIndex, getReadableIndex(), maxBytes, new ArrayList<>(), onRead);
+    }
+
+    private void continueRead(
+            long afterIndex, long lastIndex, int maxBytes, List<LogEntry> entries, Consumer<List<LogEntry>> onRead) {
+        if (afterIndex >= Math.min(lastIndex, getReadableIndex()) || maxBytes <= 0 || !canReadAfter(afterIndex)) {
+            onRead.accept(entries);
+            return;
+        }
+        Consumer<List<LogEntry>> onPartRead = part -> {
+            int remainingBytes = part.isEmpty() ? 0 : maxBytes;
+            for (LogEntry entry : part) {
+                if (entry.index() <= lastIndex) {
+                    entries.add(entry);
+                    remainingBytes -= ENTRY_OVERHEAD_BYTES + entry.payload().length;
+                }
+            }
+            continueRead(afterIndex + part.size(), lastIndex, remainingBytes, entries, onRead);
+        };
+        if (afterIndex >= log.getStartPosition().index()) {
+            log.readEntries(afterIndex + 1, maxBytes, onPartRead);
+        } else {
+            log.getRetainedLog().readEntries(afterIndex + 1, maxBytes, onPartRead);
+        }
+    }
+}

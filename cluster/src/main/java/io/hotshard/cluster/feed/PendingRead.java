@@ -1,0 +1,163 @@
+package io.hotshard.cluster.feed;
+
+import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SnapshotKey;
+import io.hotshard.protocol.feed.SourceCost;
+import io.hotshard.storage.disk.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.collections.MutableInteger;
+
+/** One request for changes. It scans the next rows of a snapshot or waits for an entry, and then reads the log. */
+final class PendingRead {
+    private static final int MAX_PAGE_BYTES = 1024 * 1024;
+    private static final long MAX_WAIT_MS = 1_000;
+
+    /** How long a replica may take to reach a cursor that another one has advanced. */
+    private static final long MAX_CATCH_UP_WAIT_MS = 100;
+
+    /** A step takes about 50 microseconds, after which the replica's other work runs. */
+    private static final int STEP_BYTES = 16 * 1024;
+
+    private static final int MIN_STEP_COUNT = 4;
+
+    /** A step is wasted unless its page also has all earlier entries. So such a page can have this many times more of them. */
+    private static final int SNAPSHOT_LOG_FACTOR = 4;
+
+    private final ChangeSource source;
+    private final ClientConnection connection;
+    private final ChangeMessage.Read request;
+    private final int maxBytes;
+    private final long deadlineNs;
+    private final List<SnapshotStep> steps = new ArrayList<>();
+    private long stepTerm;
+    private int scannedBytes;
+
+    /** The readable index at which there was nothing to do but wait. */
+    private long idleIndex = RangeCursor.NO_INDEX;
+
+    private boolean isAnswered;
+
+    PendingRead(ChangeSource source, ClientConnection connection, ChangeMessage.Read request, long nowNs) {
+        this.source = source;
+        this.connection = connection;
+        this.request = request;
+        this.maxBytes = Math.clamp(request.maxBytes(), MIN_STEP_COUNT, MAX_PAGE_BYTES);
+        boolean isBehind =
+                request.ranges().stream().anyMatch(cursor -> cursor.logIndex() > source.log.getReadableIndex());
+        long waitMs = Math.min(request.maxWaitMs(), isBehind ? MAX_CATCH_UP_WAIT_MS : MAX_WAIT_MS);
+        this.deadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    }
+
+    /** Returns whether the reply has been sent or needs no further poll. */
+    boolean isAnswered() {
+        return isAnswered;
+    }
+
+    /** Runs between batches, and returns when to run again. readCount is incremented while this request reads the log. */
+    long poll(long nowNs, MutableInteger readCount) {
+        long readableIndex = source.log.getReadableIndex();
+        if (readableIndex == idleIndex && nowNs < deadlineNs) {
+            return deadlineNs;
+        }
+        CallError error = connection.isWritable()
+                ? source.findError(request)
+                : source.createRefusal("has unsent replies for this consumer");
+        if (error != null) {
+            isAnswered = true;
+            connection.sendFrame(encodeFailure(error));
+            return Long.MAX_VALUE;
+        }
+        if (stepTerm != source.replica.getTerm()) {
+            // A leader undoes its uncommitted batches when it steps down.
+            stepTerm = source.replica.getTerm();
+            steps.clear();
+        }
+        List<RangeCursor> cursors = source.locateArrivals(request.ranges());
+        long afterIndex = cursors.stream()
+                .mapToLong(RangeCursor::logIndex)
+                .filter(index -> index != RangeCursor.NO_INDEX)
+                .min()
+                .orElse(readableIndex);
+        boolean isNearEnd = afterIndex >= readableIndex
+                || source.log.getBytesAfter(afterIndex) <= (long) SNAPSHOT_LOG_FACTOR * maxBytes / 2;
+        if (isNearEnd && scannedBytes < maxBytes && tryScanRows(cursors)) {
+            return nowNs;
+        }
+        boolean isReady =
+                steps.isEmpty() ? afterIndex < readableIndex : steps.getLast().logIndex() <= readableIndex;
+        if (!isReady && nowNs < deadlineNs) {
+            idleIndex = readableIndex;
+            return deadlineNs;
+        }
+        isAnswered = true;
+        sendPage(cursors, afterIndex, nowNs, readCount);
+        return Long.MAX_VALUE;
+    }
+
+    /** Adds a step for the first unfinished snapshot, and returns whether there was one. */
+    private boolean tryScanRows(List<RangeCursor> cursors) {
+        long appliedIndex = source.replica.getAppliedPosition().index();
+        RangeCursor cursor = cursors.stream()
+                .filter(candidate -> candidate.snapshotKey() != null && candidate.handoff() == null)
+                .findFirst()
+                .orElse(null);
+        if (cursor == null || cursor.logIndex() > appliedIndex) {
+            return false;
+        }
+        SnapshotKey key =
+                steps.isEmpty() ? cursor.snapshotKey() : steps.getLast().nextKey();
+        if (key != null) {
+            int stepBytes = Math.min(STEP_BYTES, maxBytes / MIN_STEP_COUNT);
+            steps.add(SnapshotStep.scanRows(
+                    source.store.getRows(), appliedIndex, cursor.range(), key, request.tableIds(), stepBytes));
+            scannedBytes += steps.getLast().scannedBytes();
+        }
+        return key != null;
+    }
+
+    private void sendPage(List<RangeCursor> cursors, long afterIndex, long nowNs, MutableInteger readCount) {
+        long entryCount = source.log.getReadableIndex() - afterIndex;
+        long shardTimeMs = BatchCounters.readFrom(source.store.getRows()).timeMs();
+        SourceCost cost = source.getCost();
+        PageBuilder page = new PageBuilder(source.shardId, request.tableIds(), cursors);
+        Consumer<byte[]> onEncoded = frame -> {
+            readCount.decrement();
+            source.lag.recordPage(shardTimeMs - Math.min(shardTimeMs, page.getFirstBatchTimeMs()), nowNs);
+            connection.sendFrame(frame);
+        };
+        readCount.increment();
+        source.log.readEntries(afterIndex, steps.isEmpty() ? maxBytes : SNAPSHOT_LOG_FACTOR * maxBytes, entries -> {
+            Supplier<byte[]> encoder =
+                    () -> encodePage(page.mergeChanges(entries, steps), cost, entries.size() < entryCount);
+            if (entries.isEmpty() && steps.isEmpty()) {
+                onEncoded.accept(encoder.get());
+            } else {
+                source.disk.submit(Disk.Queue.READ, _ -> encoder.get(), onEncoded);
+            }
+        });
+    }
+
+    private byte[] encodePage(PageBuilder page, SourceCost cost, boolean hasUnreadEntries) {
+        ShardRange lostRange = page.getLostRange();
+        if (lostRange != null) {
+            return encodeFailure(source.createLossError(lostRange));
+        }
+        List<RangeCursor> cursors = page.getCursors();
+        boolean hasMore = hasUnreadEntries || cursors.stream().anyMatch(cursor -> cursor.snapshotKey() != null);
+        return new ChangeMessage.Page(request.requestId(), cursors, cost, hasMore, page.getChanges())
+                .encodeFrame(source.shardId);
+    }
+
+    private byte[] encodeFailure(CallError error) {
+        return new ChangeMessage.Failure(request.requestId(), error).encodeFrame(source.shardId);
+    }
+}

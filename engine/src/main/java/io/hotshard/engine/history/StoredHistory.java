@@ -1,0 +1,48 @@
+package io.hotshard.engine.history;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.storage.rows.RowStore;
+
+/** Reads what {@link LocalHistory} has logged, on any replica. */
+public final class StoredHistory {
+    private StoredHistory() {}
+
+    /** Returns the position of the last batch that rows reflect. */
+    public static HistoryPosition readPosition(RowStore rows) {
+        HistoryPosition termStart = readRow(rows, RowKind.LATEST_TERM, 0);
+        return termStart.equals(HistoryPosition.NONE)
+                ? termStart
+                : termStart.withLastId(ShardMetadata.readLastId(rows));
+    }
+
+    /** Returns whether the log that has produced rows has passed through position. */
+    public static boolean containsPosition(RowStore rows, HistoryPosition position) {
+        HistoryPosition last = readPosition(rows);
+        HistoryPosition termEnd =
+                last.term() == position.term() ? last : readRow(rows, RowKind.TERM_END, position.term());
+        return position.isInSameTerm(termEnd) && position.lastId() <= termEnd.lastId();
+    }
+
+    /** Returns whether a row holds the start of the term whose first batch writes it. */
+    public static boolean isTermStartRow(int tableId, long firstKey) {
+        return tableId == SystemTables.HISTORY && firstKey == RowKind.LATEST_TERM.ordinal();
+    }
+
+    /** Returns whether a row holds the position of the batch before the one that writes it. */
+    public static boolean isTermEndRow(int tableId, long firstKey) {
+        return tableId == SystemTables.HISTORY && firstKey == RowKind.TERM_END.ordinal();
+    }
+
+    private static HistoryPosition readRow(RowStore rows, RowKind kind, long key) {
+        ByteWriter value = new ByteWriter();
+        int length = rows.get(SystemTables.PARTITION_HASH, SystemTables.HISTORY, kind.ordinal(), key, value);
+        return length == RowStore.ABSENT
+                ? HistoryPosition.NONE
+                : HistoryPosition.decode(new ByteReader(value.getArray(), 0, length));
+    }
+}

@@ -1,0 +1,87 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.move.MoveTable.AdoptedClaims;
+import io.hotshard.engine.move.MoveTable.Arrivals;
+import io.hotshard.engine.move.MoveTable.Claims;
+import io.hotshard.engine.move.MoveTable.Incoming;
+import io.hotshard.engine.move.MoveTable.LastMove;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.RangeCursor.Handoff;
+import io.hotshard.storage.rows.RowStore;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of {@link MoveTable} by which the change feed follows a range, on any replica. */
+public final class StoredMoves {
+    private static final int MAX_ARRIVAL_COUNT = 256;
+
+    /** The first batch after the entry at logIndex, and after position, has activated a move. */
+    public record Arrival(int sourceShardId, long moveId, long logIndex, HistoryPosition position) {}
+
+    private StoredMoves() {}
+
+    static void recordArrival(MoveTable table, Arrival arrival) {
+        Arrivals stored = table.readRecord(Arrivals.class);
+        Stream<Arrival> earlier = stored == null ? Stream.of() : stored.arrivals().stream();
+        table.writeRecord(
+                Arrivals.class,
+                new Arrivals(Stream.concat(Stream.of(arrival), earlier)
+                        .limit(MAX_ARRIVAL_COUNT)
+                        .toList()));
+    }
+
+    public static @Nullable Arrival findArrival(RowStore rows, Handoff handoff) {
+        return readArrivals(rows).stream()
+                .filter(arrival -> handoff.equals(new Handoff(arrival.sourceShardId, arrival.moveId)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether later arrivals can have displaced one. */
+    public static boolean hasDroppedArrivals(RowStore rows) {
+        return readArrivals(rows).size() == MAX_ARRIVAL_COUNT;
+    }
+
+    /** Returns whether a later batch can activate handoff, which has moved range. */
+    public static boolean canStillArrive(RowStore rows, Handoff handoff, ShardRange range) {
+        Claims stored = MoveTable.readRecord(rows, Claims.class, 0);
+        if (stored != null
+                && range.overlapsAny(stored.claims().stream()
+                        .filter(claim -> claim.generation() >= handoff.moveId())
+                        .map(Claim::range)
+                        .toList())) {
+            return false;
+        }
+        Incoming incoming = MoveTable.readRecord(rows, Incoming.class, 0);
+        LastMove lastMove = MoveTable.readRecord(rows, LastMove.class, handoff.sourceShardId());
+        return lastMove == null
+                || lastMove.moveId() < handoff.moveId()
+                || (incoming != null && incoming.moveId() == handoff.moveId());
+    }
+
+    /** Returns the claims to all hashes in a system row, or null if it holds something else. */
+    public static @Nullable List<Claim> decodeClaims(int tableId, long firstKey, ByteReader value) {
+        Claims stored = MoveTable.decodeRecord(Claims.class, tableId, firstKey, value);
+        return stored == null ? null : stored.claims();
+    }
+
+    /** Returns the ranges whose claims a recovery has adopted according to a system row. */
+    public static List<ShardRange> decodeAdoptedRanges(int tableId, long firstKey, ByteReader value) {
+        AdoptedClaims adopted = MoveTable.decodeRecord(AdoptedClaims.class, tableId, firstKey, value);
+        if (adopted == null) {
+            return List.of();
+        }
+        Stream<ShardRange> ranges =
+                adopted.claims().stream().map(Claim::range).filter(range -> range.shardId() != Frames.NO_SHARD);
+        return Stream.concat(ranges, adopted.lostArrivals().stream()).toList();
+    }
+
+    private static List<Arrival> readArrivals(RowStore rows) {
+        Arrivals stored = MoveTable.readRecord(rows, Arrivals.class, 0);
+        return stored == null ? List.of() : stored.arrivals();
+    }
+}

@@ -1,0 +1,104 @@
+package io.hotshard.server.feed;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.client.ChangeFeedOptions;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.protocol.json.ChangeJsonWriter;
+import io.hotshard.protocol.json.RecordJson;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.http.Access;
+import io.hotshard.server.http.ApiRequest;
+import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.http.FrontEndSchemas;
+import io.hotshard.server.http.HttpRouter;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The administrative route that streams the change feed. This node is then the consumer of all shards. */
+public final class ChangesRoute {
+    // Together these bound the heap that the streams take.
+    private static final int MAX_STREAM_COUNT = 8;
+    private static final int BUFFER_BYTES = 1024 * 1024;
+
+    public record Request(
+            List<String> tables,
+            @Nullable Boolean snapshot,
+            @Nullable String cursor,
+            @Nullable String slice,
+            @Nullable Boolean reset,
+            @Nullable Boolean exitWhenIdle) {
+        ChangeFeedOptions createOptions() {
+            return new ChangeFeedOptions(isSet(snapshot), cursor, slice, isSet(reset), isSet(exitWhenIdle));
+        }
+
+        private static boolean isSet(@Nullable Boolean flag) {
+            return flag != null && flag;
+        }
+    }
+
+    private final Supplier<HotshardClient> clients;
+    private final Supplier<FrontEndSchemas> schemas;
+    private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
+
+    public ChangesRoute(Supplier<HotshardClient> clients, Supplier<FrontEndSchemas> schemas) {
+        this.clients = clients;
+        this.schemas = schemas;
+    }
+
+    public void addTo(HttpRouter router) {
+        router.addRoute(
+                HttpMethod.POST,
+                AdminPaths.CHANGES,
+                Access.ADMIN,
+                request -> CompletableFuture.supplyAsync(() -> openStream(request), Thread::startVirtualThread));
+    }
+
+    private ApiResponse openStream(ApiRequest request) {
+        boolean quotesLargeIntegers = request.shouldQuoteLargeIntegers();
+        JsonChangeFeed feed = openFeed(RecordJson.parseRecord(Request.class, request.body()));
+        return ApiResponse.createJsonStream(stream -> {
+            try (feed) {
+                ChangeJsonWriter output = new ChangeJsonWriter(stream, quotesLargeIntegers);
+                try {
+                    feed.writePages(output);
+                } catch (HotshardException e) {
+                    output.writeError(e);
+                }
+            } finally {
+                streamPermits.release();
+            }
+        });
+    }
+
+    /** Takes a permit, unless it throws. */
+    private JsonChangeFeed openFeed(Request request) {
+        if (!streamPermits.tryAcquire()) {
+            throw new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.NOT_APPLIED,
+                    "this node already streams " + MAX_STREAM_COUNT + " change feeds; use another node");
+        }
+        try {
+            return new JsonChangeFeed(
+                    clients.get(), this::selectDeclarations, request.tables(), request.createOptions(), BUFFER_BYTES);
+        } catch (IOException | RuntimeException e) {
+            streamPermits.release();
+            throw new CompletionException(e);
+        }
+    }
+
+    private JsonChangeFeed.Declarations selectDeclarations(long minVersion) {
+        FrontEndSchemas versions = schemas.get();
+        Catalog catalog = versions.current().getVersion() >= minVersion ? versions.current() : versions.staged();
+        return new JsonChangeFeed.Declarations(catalog.getVersion(), catalog);
+    }
+}

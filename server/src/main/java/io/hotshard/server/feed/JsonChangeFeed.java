@@ -1,0 +1,101 @@
+package io.hotshard.server.feed;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Table;
+import io.hotshard.client.ChangeFeedOptions;
+import io.hotshard.client.EncodedChangeFeed;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ChangeConsumer;
+import io.hotshard.protocol.feed.ChangeReader;
+import io.hotshard.protocol.json.ChangeJsonWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A change feed as JSON Lines, for the changes command and the HTTP route. It follows the deploys of the application. */
+public final class JsonChangeFeed implements AutoCloseable {
+    private static final Duration CURSOR_INTERVAL = Duration.ofMillis(500);
+    private static final Duration VERSION_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(60);
+
+    public record Declarations(long version, Catalog catalog) {}
+
+    @FunctionalInterface
+    public interface DeclarationSource {
+        /** Returns those of a version that is at least minVersion, if one is available yet. */
+        Declarations fetchDeclarations(long minVersion) throws IOException;
+    }
+
+    private final DeclarationSource source;
+    private final List<Table<?>> tables = new ArrayList<>();
+    private final EncodedChangeFeed feed;
+    private long version;
+
+    /** Blocks until the feed has started. */
+    public JsonChangeFeed(
+            HotshardClient client,
+            DeclarationSource source,
+            List<String> tableNames,
+            ChangeFeedOptions options,
+            int bufferBytes)
+            throws IOException {
+        Declarations declarations = source.fetchDeclarations(0);
+        tableNames.forEach(name -> tables.add(requireTable(declarations.catalog(), name)));
+        this.source = source;
+        this.version = declarations.version();
+        this.feed = client.openEncodedChangeFeed(tables, options, bufferBytes);
+    }
+
+    /** Returns only after the last page. */
+    public void writePages(ChangeJsonWriter output) throws IOException, InterruptedException {
+        tables.forEach(output::setTable);
+        ChangeConsumer.EncodedPage page;
+        do {
+            page = feed.readPage(CURSOR_INTERVAL);
+            for (byte[] chunk : page.chunks()) {
+                for (ChangeReader change = new ChangeReader(chunk); change.readNextChange(); ) {
+                    if (change.getCatalogVersion() > version) {
+                        switchVersion(change.getCatalogVersion(), output);
+                    }
+                    output.writeChange(change);
+                }
+            }
+            output.writeCursor(page.cursor());
+        } while (!page.isLast());
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+    }
+
+    /** An older version would omit the fields that minVersion has appended. */
+    private void switchVersion(long minVersion, ChangeJsonWriter output) throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + VERSION_TIMEOUT.toNanos();
+        Declarations declarations;
+        while ((declarations = source.fetchDeclarations(minVersion)).version() < minVersion) {
+            if (System.nanoTime() > deadlineNs) {
+                throw new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "the next change needs version=" + minVersion + " of the application, which has not arrived");
+            }
+            Thread.sleep(VERSION_POLL_INTERVAL);
+        }
+        version = declarations.version();
+        declarations.catalog().getTables().forEach(output::setTable);
+    }
+
+    private static Table<?> requireTable(Catalog catalog, String name) {
+        Table<?> table = catalog.findTable(name);
+        if (table == null) {
+            throw new InvalidArgumentException("table '" + name + "' is not one of " + catalog.getTables());
+        }
+        return table;
+    }
+}

@@ -1,0 +1,277 @@
+package io.hotshard.server.feed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.ChangeType;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.RequestId;
+import io.hotshard.cli.CommandRunner;
+import io.hotshard.client.Change;
+import io.hotshard.client.ChangeFeed;
+import io.hotshard.client.ChangeFeedOptions;
+import io.hotshard.client.ChangePage;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.ClusterInitializer;
+import io.hotshard.server.config.Transport;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.Tables;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The change feed through the Java client and over HTTP. */
+@Timeout(180)
+final class ChangeFeedTest {
+    private static final ChangeFeedOptions FINITE = ChangeFeedOptions.DEFAULT.withExitWhenIdle();
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @AutoClose
+    private HotshardClient client;
+
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @AfterEach
+    void closeStreams() {
+        http.shutdownNow();
+    }
+
+    @Test
+    void continuesSlicesOfASnapshotFromTheirCursorsWithoutANode() throws IOException {
+        startCluster(3, Transport.TLS, Map.of(), null);
+        cluster.fundWallets();
+        List<ChangePage> snapshots = IntStream.range(0, 2)
+                .mapToObj(index -> readWallets(FINITE.withSnapshot().withSlice(index, 2)))
+                .toList();
+        assertEquals(
+                LongStream.range(0, TestCluster.FAN_COUNT).boxed().toList(),
+                snapshots.stream()
+                        .flatMap(page -> page.changes().stream())
+                        .filter(change -> change.type() == ChangeType.SNAPSHOT)
+                        .map(change -> change.key().getFirst())
+                        .sorted()
+                        .toList());
+
+        cluster.stopNode(1);
+        depositFunds(100);
+
+        assertEquals(
+                List.of(ChangeType.PUT),
+                snapshots.stream()
+                        .flatMap(
+                                page -> readWallets(FINITE.withSnapshot().withCursor(page.cursor())).changes().stream())
+                        .filter(change -> change.key().equals(List.of(100L)))
+                        .map(Change::type)
+                        .toList());
+    }
+
+    @Test
+    void closingTheClientEndsAWaitingRead() throws IOException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), null);
+        ChangeFeed feed = client.openChangeFeed(List.of(Tables.WALLETS), ChangeFeedOptions.DEFAULT);
+        assertEquals(List.of(), feed.readPage(Duration.ZERO).changes());
+        CompletableFuture<ChangePage> page = CompletableFuture.supplyAsync(() -> feed.readPage(Duration.ofDays(1)));
+
+        client.close();
+
+        assertInstanceOf(
+                HotshardException.class,
+                assertThrows(CompletionException.class, page::join).getCause());
+    }
+
+    @Test
+    void readsCompactedChangesAfterARestart() throws IOException {
+        startCluster(1, Transport.LOOPBACK, createSmallLogSettings(3_600_000), null);
+        String cursor = readWallets(FINITE).cursor();
+        int fanCount = depositUntilCompaction();
+        cluster.stopNode(0);
+        cluster.startAllNodes();
+
+        assertEquals(
+                fanCount,
+                readWallets(FINITE.withCursor(cursor)).changes().stream()
+                        .map(Change::key)
+                        .distinct()
+                        .count());
+    }
+
+    @Test
+    void refusesAnExpiredCursorUnlessItMayReset() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, createSmallLogSettings(0), null);
+        String fields = "'tables':['wallets'],'exitWhenIdle':true,'cursor':'"
+                + readWallets(FINITE).cursor() + "'";
+        int fanCount = depositUntilCompaction();
+
+        assertRefusal(410, "CURSOR_EXPIRED", fields);
+        List<String> lines = requestChanges(fields + ",'reset':true").body().toList();
+        assertEquals(
+                "{\"type\":\"RESET\",\"firstHash\":\"" + Long.MIN_VALUE + "\",\"lastHash\":\"" + Long.MAX_VALUE + "\"}",
+                lines.getFirst());
+        assertEquals(
+                fanCount,
+                lines.stream().filter(line -> line.contains("SNAPSHOT")).count());
+    }
+
+    @Test
+    void namesTheCauseOfAnInvalidRequest() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), null);
+        String cursor = readWallets(FINITE).cursor();
+
+        // More refusals than a node has streams show that each releases its permit.
+        for (int round = 0; round < 2; round++) {
+            assertRefusal(400, "tables is empty", "'tables':[]");
+            assertRefusal(400, "is not one of", "'tables':['unknown']");
+            assertRefusal(400, "is not I/N", "'tables':['wallets'],'slice':'2/2'");
+            assertRefusal(
+                    400, "not a complete cursor", "'tables':['wallets'],'cursor':'" + cursor.substring(0, 40) + "'");
+            assertRefusal(400, "another slice", "'tables':['wallets'],'slice':'0/2','cursor':'" + cursor + "'");
+            assertRefusal(400, "a feed of their own", "'tables':['orders'],'cursor':'" + cursor + "'");
+        }
+        client.close();
+        cluster.close();
+        startCluster(1, Transport.LOOPBACK, Map.of(), null);
+        assertRefusal(409, "the cursor is of clusterId", "'tables':['wallets'],'cursor':'" + cursor + "'");
+    }
+
+    @Test
+    void writesTheFieldsThatADeployAppends() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
+        Iterator<String> lines = requestChanges("'tables':['counters']")
+                .body()
+                .filter(line -> !line.contains("CURSOR"))
+                .iterator();
+        incrementCounter(1);
+        assertEquals(
+                "{\"id\":1,\"count\":1,\"color\":\"RED\"}",
+                MAPPER.readTree(lines.next()).get("row").toString());
+
+        Path jar = CounterJar.BASE.appendField("long", "limit", "1L << 60").buildJar(directory);
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), jar.toString());
+        incrementCounter(2);
+
+        JsonNode change = MAPPER.readTree(lines.next());
+        assertEquals("{\"id\":2}", change.get("key").toString());
+        assertEquals(Long.toString(1L << 60), change.at("/row/limit").textValue());
+        assertTrue(requestChanges("'tables':['counters'],'snapshot':true,'exitWhenIdle':true")
+                .body()
+                .anyMatch(line -> line.contains("{\"id\":1,\"count\":1,\"color\":\"RED\",\"limit\":0}")));
+    }
+
+    private String getClusterFilePath() {
+        return cluster.getNodeDirectory(0)
+                .path()
+                .resolveSibling(ClusterInitializer.CLUSTER_FILE_NAME)
+                .toString();
+    }
+
+    private void startCluster(int nodeCount, Transport transport, Map<String, Long> settings, Path jar)
+            throws IOException {
+        cluster = new TestCluster(Files.createTempDirectory(directory, "cluster"), nodeCount, transport, settings, jar);
+        client = cluster.startAllNodes().connectClient();
+    }
+
+    private static Map<String, Long> createSmallLogSettings(long retentionMs) {
+        return Map.of(
+                "logSegmentBytes", 1L << 16, "minCheckpointIntervalBytes", 1L << 16, "changeRetentionMs", retentionMs);
+    }
+
+    /** Returns the number of new wallets, whose first changes are then compacted. */
+    private int depositUntilCompaction() throws IOException {
+        int fanCount = 500;
+        int callCount = 0;
+        ShardStatus shard;
+        do {
+            IntStream.range(callCount, callCount + fanCount)
+                    .mapToObj(index -> client.callAsync(
+                            Functions.DEPOSIT_FUNDS, new DepositRequest(index < fanCount ? index : 0, 1)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            callCount += fanCount;
+            assertTrue(callCount < 200_000, "the log is never compacted");
+            shard = cluster.admin.getNodeStatus(0).shards().stream()
+                    .filter(status -> status.shardId() == 0)
+                    .findFirst()
+                    .orElseThrow();
+        } while (shard.logBytes() >= shard.engine().batchBytes());
+        return fanCount;
+    }
+
+    private void depositFunds(long fanId) {
+        client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, 1)).getValue();
+    }
+
+    private void incrementCounter(long id) throws IOException {
+        new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                .sendPost(
+                        cluster.file.getNode(0),
+                        "/v1/functions/increment",
+                        Map.of("Idempotency-Key", RequestId.generate().toString()),
+                        "{\"homeId\":%d,\"otherId\":%d}".formatted(id, id));
+    }
+
+    /** Joins all pages. */
+    private ChangePage readWallets(ChangeFeedOptions options) {
+        List<Change> changes = new ArrayList<>();
+        try (ChangeFeed feed = client.openChangeFeed(List.of(Tables.WALLETS), options)) {
+            ChangePage page;
+            do {
+                page = feed.readPage(TestCluster.TIMEOUT);
+                changes.addAll(page.changes());
+            } while (!feed.hasEnded());
+            return new ChangePage(changes, page.cursor());
+        }
+    }
+
+    private void assertRefusal(int expectedStatus, String expectedText, String fields)
+            throws IOException, InterruptedException {
+        HttpResponse<Stream<String>> response = requestChanges(fields);
+        assertEquals(expectedStatus, response.statusCode(), fields);
+        String body = response.body().collect(Collectors.joining());
+        assertTrue(body.contains(expectedText), body);
+    }
+
+    private HttpResponse<Stream<String>> requestChanges(String fields) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.file.getNode(0).httpUrl() + AdminPaths.CHANGES))
+                .header("Authorization", "Bearer " + cluster.file.adminToken())
+                .POST(HttpRequest.BodyPublishers.ofString("{" + fields.replace('\'', '"') + "}"))
+                .build();
+        return http.send(request, HttpResponse.BodyHandlers.ofLines());
+    }
+}

@@ -1,0 +1,145 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.ChangeType;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.client.core.ChangeConsumer;
+import io.hotshard.client.core.Subscription;
+import io.hotshard.engine.key.RowKey;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the production consumer of the change feed, and stores each page atomically with its cursor. */
+final class SimulatedConsumer {
+    /** value is null for a DELETE. */
+    record RowChange(ChangeType type, RowKey key, @Nullable ByteBuffer value, long commitId) {}
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final @Nullable ShardRange slice;
+    private final boolean snapshot;
+    private final NavigableMap<Long, List<RowChange>> changesByHash = new TreeMap<>();
+    private final List<ShardRange> resetRanges = new ArrayList<>();
+    private final PollTimer pollTimer;
+    private @Nullable ChangeConsumer consumer;
+    private @Nullable String cursor;
+    private boolean hasEnded;
+
+    SimulatedConsumer(SimulatedCluster cluster, RandomGenerator random, @Nullable ShardRange slice, boolean snapshot) {
+        this.cluster = cluster;
+        this.random = random;
+        this.slice = slice;
+        this.snapshot = snapshot;
+        this.pollTimer = new PollTimer(
+                cluster.getEvents(), random, Runnable::run, () -> consumer == null ? Long.MAX_VALUE : consumer.poll());
+    }
+
+    /** Starts a process from the stored cursor. A running one loses its buffer. */
+    void restartProcess(boolean reset, boolean exitWhenIdle, int bufferBytes) {
+        stopProcess();
+        BitSet tableIds = new BitSet();
+        cluster.getCatalog().getTables().forEach(table -> tableIds.set(table.getId()));
+        consumer = new ChangeConsumer(
+                SimulatedClient.listSeedAddresses(cluster),
+                null,
+                "token",
+                new Subscription(tableIds, slice, cursor, snapshot, reset, exitWhenIdle, bufferBytes),
+                SimulatedClient.createConnector(
+                        cluster.getNetwork(), cluster.getClientEndpoints().getLast(), pollTimer::requestPoll),
+                cluster.getEvents(),
+                random);
+        hasEnded = false;
+        pollTimer.requestPoll();
+    }
+
+    void stopProcess() {
+        if (consumer != null) {
+            consumer.close();
+            consumer = null;
+        }
+    }
+
+    /** Stores the buffered changes, and returns whether the consumer has started. Throws the feed's error. */
+    boolean storePage() {
+        if (consumer == null || !consumer.isStarted()) {
+            return false;
+        }
+        ChangeConsumer.EncodedPage page = consumer.takePage();
+        page.chunks().forEach(this::storeChunk);
+        cursor = page.cursor();
+        hasEnded = page.isLast();
+        pollTimer.requestPoll();
+        return true;
+    }
+
+    boolean hasEnded() {
+        return hasEnded;
+    }
+
+    String describeWait() {
+        return Objects.requireNonNull(consumer).describeWait();
+    }
+
+    /** Returns each partition's changes since its last RESET. */
+    NavigableMap<Long, List<RowChange>> getChangesByHash() {
+        return changesByHash;
+    }
+
+    List<ShardRange> getResetRanges() {
+        return resetRanges;
+    }
+
+    boolean wasReset(long partitionHash) {
+        return resetRanges.stream().anyMatch(range -> range.containsHash(partitionHash));
+    }
+
+    /** Applies all changes to rows. */
+    void applyChanges(Map<RowKey, ByteBuffer> rows) {
+        changesByHash.values().stream()
+                .flatMap(List::stream)
+                .forEach(change -> rows.compute(change.key(), (_, _) -> change.value()));
+    }
+
+    private void storeChunk(byte[] chunk) {
+        Set<Long> changedHashes = new HashSet<>();
+        for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
+            long hash = reader.getPartitionHash();
+            if (reader.getType() == ChangeType.RESET) {
+                resetRanges.add(new ShardRange(hash, reader.getLastHash(), Frames.NO_SHARD));
+                changesByHash.subMap(hash, true, reader.getLastHash(), true).clear();
+                continue;
+            }
+            RowChange change = decodeChange(reader);
+            List<RowChange> changes = changesByHash.computeIfAbsent(hash, _ -> new ArrayList<>());
+            // A batch arrives once and whole, so only a snapshot repeats the commit ID of an earlier chunk.
+            boolean startsBatch = changedHashes.add(hash) && change.type() != ChangeType.SNAPSHOT;
+            if (!changes.isEmpty() && change.commitId() < changes.getLast().commitId() + (startsBatch ? 1 : 0)) {
+                throw new AssertionError("the change feed has " + change + " after " + changes.getLast());
+            }
+            changes.add(change);
+        }
+    }
+
+    private static RowChange decodeChange(ChangeReader reader) {
+        ByteReader value = reader.getValue();
+        return new RowChange(
+                reader.getType(),
+                new RowKey(reader.getPartitionHash(), reader.getTableId(), reader.getFirstKey(), reader.getSecondKey()),
+                reader.getType() == ChangeType.DELETE
+                        ? null
+                        : ByteBuffer.wrap(value.readBytes(value.getRemainingBytes())),
+                reader.getCommitId());
+    }
+}
