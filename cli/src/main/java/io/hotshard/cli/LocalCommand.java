@@ -26,6 +26,12 @@ final class LocalCommand {
         @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. Default: 3.")
         private @Nullable Integer nodeCount;
 
+        @Option(
+                names = "--zones",
+                paramLabel = "N",
+                description = "Divides the nodes among N zones: zone0, zone1 and so on.")
+        private @Nullable Integer zoneCount;
+
         @Option(names = "--base-port", paramLabel = "P", description = "Uses ports P to P + 2N - 1. Default: 7400.")
         private @Nullable Integer basePort;
 
@@ -46,7 +52,8 @@ final class LocalCommand {
                             basePort,
                             cpuList,
                             creation.applicationJar,
-                            creation.settings));
+                            creation.settings,
+                            zoneCount));
             getOutput()
                     .printf(
                             "The cluster serves on %d nodes; HTTP is at %s.%nUse --cluster %s%n",

@@ -19,7 +19,7 @@ final class RepeatedCommandTest {
     @Test
     void repeatsRemovalOfLocalNode() throws IOException {
         LocalClusterOptions options = new LocalClusterOptions(
-                        4, 1, null, LoopbackPorts.findFreeBasePort(4), null, null, Map.of())
+                        4, 1, null, LoopbackPorts.findFreeBasePort(4), null, null, Map.of(), null)
                 .withSetting(Setting.WARM_UP_MS, 0)
                 .withSetting(Setting.EVENT_LOOP_COUNT, 1);
         try (LocalCluster cluster = LocalCluster.startCluster(directory.resolve("cluster"), options)) {

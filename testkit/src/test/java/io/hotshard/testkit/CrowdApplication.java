@@ -23,7 +23,7 @@ final class CrowdApplication implements Application {
     record Count(long value) {}
 
     static final PartitionKind EVENT = PartitionKind.define("event");
-    private static final PartitionKind FAN = PartitionKind.define("fan");
+    static final PartitionKind FAN = PartitionKind.define("fan");
     private static final Table<Event> EVENTS = Table.define(1, "events", EVENT, Event.class);
     private static final Table<Wallet> WALLETS = Table.defineLendable(2, "wallets", FAN, Wallet.class);
     private static final Table<Hold> HOLDS = Table.define(3, "holds", EVENT, Hold.class);

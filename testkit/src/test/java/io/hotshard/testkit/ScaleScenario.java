@@ -34,8 +34,10 @@ import org.agrona.collections.Long2LongCounterMap;
  */
 final class ScaleScenario implements AutoCloseable {
     static final long SALE_EVENT_ID = 0;
+    static final int ZONE_COUNT = 3;
 
     private static final int FULL_NODE_COUNT = 1_000;
+    private static final int FULL_SALE_NODE_COUNT = 300;
     private static final int FULL_PURCHASES_PER_SECOND = 57_000;
     private static final int FULL_SALE_CLIENT_COUNT = 320;
 
@@ -51,6 +53,7 @@ final class ScaleScenario implements AutoCloseable {
     private static final int AUDITED_EVENT_COUNT = 20;
 
     final ControlledCluster control;
+    final PaidOrderGaps gaps = new PaidOrderGaps();
 
     private final CrowdApplication application = new CrowdApplication(this::chargeCall);
     private final Long2LongCounterMap minOrderCountsByEventId = new Long2LongCounterMap(0);
@@ -67,13 +70,19 @@ final class ScaleScenario implements AutoCloseable {
     private CallRecorder backgroundRecorder = new CallRecorder(0, 1);
     private int scheduledRefundCount;
 
-    ScaleScenario(long seed, int nodeCount) {
+    /** With hasThreeZones, the network and the disks are slower, and the sale has its full rate from 300 nodes on. */
+    ScaleScenario(long seed, int nodeCount, boolean hasThreeZones) {
         double loadFraction = (double) nodeCount / FULL_NODE_COUNT;
         int reservedNodeCount = RESERVED_REPLICA_COUNT + RelayCandidates.countRelays(nodeCount);
+        double saleFraction = hasThreeZones && nodeCount >= FULL_SALE_NODE_COUNT ? 1 : loadFraction;
+        if (hasThreeZones) {
+            // Each zone has a spare, and an equal number of nodes.
+            reservedNodeCount = ZONE_COUNT * (Math.ceilDiv(reservedNodeCount, ZONE_COUNT) + 1);
+        }
         int shardCount = nodeCount - reservedNodeCount;
         random = new SplittableRandom(seed);
         background = new BackgroundMix(application, loadFraction);
-        purchasesPerSecond = loadFraction * FULL_PURCHASES_PER_SECOND;
+        purchasesPerSecond = saleFraction * FULL_PURCHASES_PER_SECOND;
         cluster = new SimulatedCluster(
                 seed,
                 application,
@@ -82,11 +91,14 @@ final class ScaleScenario implements AutoCloseable {
                         shardCount,
                         3,
                         1,
-                        1,
-                        0.5,
+                        hasThreeZones ? 2 : 1,
+                        hasThreeZones ? 4 : 0.5,
                         CrowdScenario.createShardOptions(LOG_SEGMENT_BYTES),
                         new ClusterOptions.ControlPlane(
-                                nodeCount, reservedNodeCount, nodeCount, ControlOptions.createDefault(1L << 32)),
+                                nodeCount,
+                                reservedNodeCount,
+                                hasThreeZones ? ZONE_COUNT : nodeCount,
+                                ControlOptions.createDefault(1L << 32)),
                         RelayRouter.DEFAULT_FRAMES_PER_SECOND,
                         HeapBudget.DEFAULT_BYTES,
                         true));
@@ -94,7 +106,7 @@ final class ScaleScenario implements AutoCloseable {
         events = cluster.getEvents();
         cluster.waitUntilHealthy(ControlledCluster.TIMEOUT_MS);
         isolateSale();
-        saleClients = createClients(Math.max(1, (int) (loadFraction * FULL_SALE_CLIENT_COUNT)));
+        saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
         backgroundClients = createClients(BACKGROUND_CLIENT_COUNT);
         for (SimulatedNode node : cluster.getNodes()) {
             node.getCpu().setCosts(CpuCosts.TWO_CORE_MACHINE, random.split());
@@ -257,6 +269,12 @@ final class ScaleScenario implements AutoCloseable {
                 backgroundRecorder.recordResult(startNs, events.getMonotonicNs());
             } else if (addedOrderCount > 0) {
                 purchaseRecorder.recordResult(startNs, events.getMonotonicNs());
+                gaps.recordPaidOrder(
+                        cluster.getInitialState()
+                                .getDirectory()
+                                .findShardId(CrowdApplication.FAN.hashPartition(request.fanId())),
+                        startNs,
+                        events.getMonotonicNs());
                 scheduleRefund(request);
             }
         }

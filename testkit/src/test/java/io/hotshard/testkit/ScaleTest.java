@@ -52,7 +52,7 @@ final class ScaleTest {
     private static final Map<Step, ScaleReport> REPORTS = new EnumMap<>(Step.class);
 
     @AutoClose
-    private static final ScaleScenario SCENARIO = new ScaleScenario(SEED, NODE_COUNT);
+    private static final ScaleScenario SCENARIO = new ScaleScenario(SEED, NODE_COUNT, false);
 
     @BeforeAll
     static void runSteps() {

@@ -5,6 +5,7 @@ import io.hotshard.bench.measurement.Window;
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 
 /** The main figures of a report, as text. */
 final class Summary {
@@ -70,6 +71,11 @@ final class Summary {
             text.format(
                     "  fault         no paid order for %,d ms; %,d queued requests answered %,d ms after that%n",
                     fault.paidOrderGapMs(), fault.queuedRequestCount(), fault.queueAnsweredAfterRecoveryMs());
+            fault.paidOrderGapsMsByWalletShard().entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .ifPresent(gap -> text.format(
+                            "  wallet shards no paid order for up to %,d ms, from shard %d%n",
+                            gap.getValue(), gap.getKey()));
             text.format("  paid in fault %s (excluded above)%n", fault.paidLatencyMs());
         }
         if (fault != null && fault.retriedRequestCount() > 0) {

@@ -104,7 +104,8 @@ final class WorkloadOptions {
     @Option(
             names = "--fault-target",
             paramLabel = "TARGET",
-            description = "hot_leader (default), hot_follower, relay, wallet_leader, wallet_shard or all_nodes.")
+            description =
+                    "hot_leader (default), hot_follower, relay, wallet_leader, wallet_shard, hot_zone or all_nodes.")
     void setFaultTarget(Fault.Target target) {
         valuesByKey.put("fault.target", target);
     }

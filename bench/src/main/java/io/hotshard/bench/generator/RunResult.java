@@ -11,7 +11,7 @@ import java.io.IOException;
 
 /** All that one or more generators observed: the input of the audit and the report. */
 public final class RunResult implements AutoCloseable {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     /** The format of the release b3c411d. */
     private static final int FIRST_RELEASE_VERSION = 2;
 
@@ -34,6 +34,7 @@ public final class RunResult implements AutoCloseable {
         output.writeInt(generatorCount);
         output.writeInt(threadCount);
         measurements.writeTo(output);
+        measurements.getWalletShardTimes().writeTo(output);
         violations.writeTo(output);
         history.writeTo(output);
     }
@@ -51,7 +52,7 @@ public final class RunResult implements AutoCloseable {
 
     private synchronized void mergeMeasurements(DataInput input) throws IOException {
         int version = input.readInt();
-        if (version != FORMAT_VERSION && version != FIRST_RELEASE_VERSION) {
+        if (version > FORMAT_VERSION || version < FIRST_RELEASE_VERSION) {
             throw new IOException("result version=" + version + " is not the supported version=" + FORMAT_VERSION);
         }
         startWallMs = input.readLong();
@@ -59,6 +60,9 @@ public final class RunResult implements AutoCloseable {
         generatorCount += input.readInt();
         threadCount += input.readInt();
         measurements.mergeFrom(input, version == FIRST_RELEASE_VERSION);
+        if (version == FORMAT_VERSION) {
+            measurements.getWalletShardTimes().mergeFrom(input);
+        }
         violations.mergeFrom(input);
     }
 

@@ -216,6 +216,9 @@ final class TrafficSender {
         boolean isCrossShard = isHotOrder && context.calls().isCrossShard(call, directory);
         if (isHotOrder) {
             measureClientGap(call.clientIndex, nowUs);
+            measurements
+                    .getWalletShardTimes()
+                    .recordPaidOrder(context.calls().findWalletShardId(call, directory), nowUs);
         }
         FaultPeriod fault = context.faultPeriod().get();
         if (!fault.pausedShardIds().isEmpty() && isHot && call.operation == Operation.PURCHASE_SEATS) {

@@ -33,6 +33,7 @@ public final class Measurements {
     private final BitSet backlogMilliseconds;
 
     private final ShardLatencies shardLatencies = new ShardLatencies();
+    private final WalletShardTimes walletShardTimes = new WalletShardTimes();
     private String firstError = "";
 
     public Measurements(int durationSeconds) {
@@ -148,6 +149,10 @@ public final class Measurements {
         return shardLatencies;
     }
 
+    public WalletShardTimes getWalletShardTimes() {
+        return walletShardTimes;
+    }
+
     Tally getFunctionTally(boolean isHot, Operation operation) {
         return functionTallies[(isHot ? 0 : OPERATION_COUNT) + operation.ordinal()];
     }
@@ -172,6 +177,7 @@ public final class Measurements {
         paidMilliseconds.or(other.paidMilliseconds);
         backlogMilliseconds.or(other.backlogMilliseconds);
         shardLatencies.mergeFrom(other.shardLatencies);
+        walletShardTimes.mergeFrom(other.walletShardTimes);
     }
 
     public void writeTo(DataOutput output) throws IOException {
@@ -181,9 +187,7 @@ public final class Measurements {
             tally.writeTo(output);
         }
         for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
-            byte[] bytes = bits.toByteArray();
-            output.writeInt(bytes.length);
-            output.write(bytes);
+            WalletShardTimes.writeBits(bits, output);
         }
     }
 
@@ -198,9 +202,7 @@ public final class Measurements {
             tally.mergeFrom(input, isFirstRelease);
         }
         for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
-            byte[] bytes = new byte[input.readInt()];
-            input.readFully(bytes);
-            bits.or(BitSet.valueOf(bytes));
+            bits.or(WalletShardTimes.readBits(input));
         }
     }
 

@@ -64,7 +64,7 @@ public record Report(
     public record AuditCounts(
             long callCount, long orderCount, long walletCount, long retryCount, long hotSoldSeatCount) {}
 
-    /** paidOrderGapMs is -1 if no order was paid after the fault. The groups need a paused wallet shard. */
+    /** paidOrderGapMs is -1 if no order was paid after the fault. The wallet shards' gaps cover the rest of the run. The groups need a paused wallet shard. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Fault(
             long startMs,
@@ -72,6 +72,7 @@ public record Report(
             long queuedRequestCount,
             long retriedRequestCount,
             long paidOrderGapMs,
+            Map<Integer, Integer> paidOrderGapsMsByWalletShard,
             long queueAnsweredAfterFaultMs,
             long queueAnsweredAfterRecoveryMs,
             long lastPaidOrderAtMs,

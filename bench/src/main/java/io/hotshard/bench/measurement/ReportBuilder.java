@@ -132,6 +132,7 @@ public final class ReportBuilder {
                 fault.queuedRequestCount(),
                 fault.retriedRequestCount(),
                 measurements.getPaidMilliseconds().nextSetBit(faultMs + 1) < 0 ? -1 : outage.getLengthMs(),
+                measurements.getWalletShardTimes().findLongestGapsMs(faultMs, durationSeconds * 1_000),
                 lastBacklogMs - faultMs,
                 Math.max(0, lastBacklogMs - outage.endMs()),
                 measurements.getPaidMilliseconds().length() - 1,

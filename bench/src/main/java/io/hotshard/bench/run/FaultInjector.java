@@ -8,6 +8,7 @@ import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.cli.local.LocalCluster;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.io.IOException;
@@ -62,11 +63,11 @@ final class FaultInjector {
         int hotShardId = admin.locatePartition("event:" + plan.hotEventId()).shardId();
         // A busy machine can be in an election at this moment. That delays the fault, whose actual time is reported.
         Duration runDuration = Duration.ofSeconds(plan.workload().getDurationSeconds());
-        List<ShardSummary> shards = admin.waitForStatus(
-                        status -> findLeaderId(status.shards(), hotShardId).isPresent(), runDuration)
-                .shards();
+        ClusterStatus clusterStatus = admin.waitForStatus(
+                status -> findLeaderId(status.shards(), hotShardId).isPresent(), runDuration);
+        List<ShardSummary> shards = clusterStatus.shards();
         int hotLeaderId = findLeaderId(shards, hotShardId).orElseThrow();
-        List<Integer> nodeIds = selectNodes(hotShardId, hotLeaderId, shards);
+        List<Integer> nodeIds = selectNodes(hotShardId, hotLeaderId, clusterStatus);
         List<ProcessHandle> processes = nodeIds.stream()
                 .flatMap(nodeId -> cluster.findProcess(nodeId).stream())
                 .toList();
@@ -101,7 +102,7 @@ final class FaultInjector {
         switch (fault.action()) {
             case KILL -> {
                 processes.forEach(ProcessHandle::destroyForcibly);
-                return this::restartIfAllKilled;
+                return () -> restartKilledNodes(nodeIds);
             }
             case PAUSE -> {
                 return pauseProcesses(processes);
@@ -121,10 +122,16 @@ final class FaultInjector {
         return () -> Thread.sleep(duration);
     }
 
-    private void restartIfAllKilled() throws IOException {
+    private void restartKilledNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
         if (fault.target() == Fault.Target.ALL_NODES) {
             cluster.killAllNodes();
             cluster.startAllNodes();
+        } else if (fault.target() == Fault.Target.HOT_ZONE) {
+            Thread.sleep(fault.pauseMs());
+            for (int nodeId : nodeIds) {
+                cluster.startNode(nodeId);
+            }
+            log.println("Restarted nodeIds=" + nodeIds);
         }
     }
 
@@ -145,12 +152,20 @@ final class FaultInjector {
                 .map(ShardSummary::leaderNodeId);
     }
 
-    private List<Integer> selectNodes(int hotShardId, int hotLeaderId, List<ShardSummary> shards) throws IOException {
+    private List<Integer> selectNodes(int hotShardId, int hotLeaderId, ClusterStatus status) throws IOException {
+        List<ShardSummary> shards = status.shards();
         List<Integer> hotNodeIds = getNodeIds(shards.get(hotShardId));
         return switch (fault.target()) {
             case HOT_LEADER -> List.of(hotLeaderId);
             case HOT_FOLLOWER -> selectFirstNode(hotNodeIds, List.of(hotLeaderId));
             case RELAY -> selectFirstNode(cluster.getNodeIds(), hotNodeIds);
+            case HOT_ZONE ->
+                status.zones().stream()
+                        .map(ClusterStatus.ZoneSummary::nodeIds)
+                        .filter(nodeIds -> nodeIds.contains(hotLeaderId))
+                        .findFirst()
+                        .orElseThrow(() -> new IOException(
+                                "the hot leader nodeId=" + hotLeaderId + " has no zone; use 'local start --zones 3'"));
             case ALL_NODES -> cluster.getNodeIds();
             // Fans are spread by hash, so every shard holds wallets.
             case WALLET_LEADER ->

@@ -38,6 +38,8 @@ public record Fault(
         WALLET_LEADER,
         /** All replicas of a shard that shares no node with the hot shard. Only for PAUSE. */
         WALLET_SHARD,
+        /** Every node in the hot leader's zone. Killed nodes are restarted after pauseMs. */
+        HOT_ZONE,
         /** Every node. Killed nodes are restarted at once. */
         ALL_NODES
     }

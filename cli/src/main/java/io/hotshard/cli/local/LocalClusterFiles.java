@@ -20,7 +20,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and updates the configuration in a local cluster's directory. */
@@ -88,7 +90,7 @@ final class LocalClusterFiles {
         List<NodeAddress> addresses = LoopbackPorts.createAddresses(
                 requireNonNullElse(options.basePort(), NodeAddress.DEFAULT_PORT), nodeCount);
         ClusterConfig cluster = ClusterConfig.createCluster(
-                addresses,
+                options.zoneCount() == null ? addresses : assignZones(addresses, options.zoneCount()),
                 requireNonNullElse(options.shardCount(), nodeCount),
                 ClusterConfig.selectReplicaCount(options.replicaCount(), nodeCount, 0),
                 Transport.LOOPBACK);
@@ -99,6 +101,16 @@ final class LocalClusterFiles {
                         ClusterInitializer.DEFAULT_DATA_DIRECTORY,
                         options.applicationJar())
                 .writeCluster(directory);
+    }
+
+    private static List<NodeAddress> assignZones(List<NodeAddress> addresses, int zoneCount) {
+        if (zoneCount < 1 || zoneCount > addresses.size()) {
+            throw new ConfigurationException(
+                    "zoneCount=" + zoneCount + " must be from 1 to the node count, " + addresses.size());
+        }
+        return IntStream.range(0, addresses.size())
+                .mapToObj(nodeId -> addresses.get(nodeId).withZone("zone" + nodeId % zoneCount))
+                .toList();
     }
 
     /** A full warm-up takes two cores for about 15 s, so nodes that share fewer get a short one. */
@@ -140,6 +152,11 @@ final class LocalClusterFiles {
         ClusterConfig cluster = config.cluster();
         requireSameValue(
                 directory, "--nodes", options.nodeCount(), cluster.nodes().size());
+        requireSameValue(directory, "--zones", options.zoneCount(), (int) cluster.nodes().stream()
+                .map(NodeAddress::zone)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count());
         requireSameValue(directory, "--shards", options.shardCount(), cluster.shardCount());
         requireSameValue(directory, "--replicas", options.replicaCount(), cluster.replicaCount());
         requireSameValue(

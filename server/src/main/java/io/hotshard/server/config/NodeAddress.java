@@ -57,6 +57,10 @@ public record NodeAddress(
                 NodeRecord.State.ACTIVE);
     }
 
+    public NodeAddress withZone(String value) {
+        return new NodeAddress(host, port, httpPort, value);
+    }
+
     public String formatAddress() {
         return NetUtil.toSocketAddressString(host, port);
     }

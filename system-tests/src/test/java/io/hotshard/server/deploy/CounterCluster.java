@@ -39,7 +39,7 @@ final class CounterCluster implements AutoCloseable {
         initialCatalog = LoadedApplication.loadFile(jarFile).catalog();
         processes = LocalCluster.startCluster(
                 directory,
-                new LocalClusterOptions(NODE_COUNT, NODE_COUNT, null, basePort, null, jarFile, Map.of())
+                new LocalClusterOptions(NODE_COUNT, NODE_COUNT, null, basePort, null, jarFile, Map.of(), null)
                         .withSetting(Setting.WARM_UP_MS, 0)
                         .withSetting(Setting.EVENT_LOOP_COUNT, 1));
         file = processes.getClusterFile();
