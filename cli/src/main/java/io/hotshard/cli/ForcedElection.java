@@ -31,7 +31,7 @@ final class ForcedElection {
 
     /** Throws ConfigurationException if a running node can have later transactions, or if no replica could lead. */
     void checkObstacles() {
-        for (int nodeId : shard.selectNodeIds(replica -> !replica.hasOpenState())) {
+        for (int nodeId : shard.selectNodeIds(replica -> !replica.hasOpenState() && !replica.arbiter())) {
             NodeStatus report = survey.reportsByNodeId().get(nodeId);
             if (report != null) {
                 report.findClosedReason(shard.shardId()).ifPresent(reason -> {
@@ -53,7 +53,7 @@ final class ForcedElection {
         if (!plan.hasRunningMajority()) {
             throw new ConfigurationException("shardId=" + shard.shardId() + " has running replicas on nodes "
                     + shard.selectNodeIds(ReplicaSummary::hasOpenState) + "; start a majority of voterSets="
-                    + shard.voterSets()
+                    + plan.getVoterSets()
                     + ", with an empty data directory where the disk is lost");
         }
     }
@@ -98,7 +98,7 @@ final class ForcedElection {
     }
 
     private List<Integer> listStoppedNodeIds() {
-        return shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE);
+        return shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE && !replica.arbiter());
     }
 
     /** A majority that needs a rejoining replica, or an old copy, can lack commits that a stopped node has. */

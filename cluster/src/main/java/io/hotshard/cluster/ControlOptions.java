@@ -4,6 +4,7 @@ package io.hotshard.cluster;
  * The timing and the thresholds of the control plane.
  *
  * @param pollIntervalMs how often a node polls its children in the control tree
+ * @param arbiterDelayMs how long a leader reports a replica unreachable before an arbiter gets its vote
  * @param repairDelayMs how long a node is unresponsive before its replicas are rebuilt elsewhere
  * @param balanceDelayMs how long the set of live nodes is constant before balancing starts
  * @param hotCallsPerSecond the rate from which a partition is hot
@@ -13,6 +14,7 @@ package io.hotshard.cluster;
  */
 public record ControlOptions(
         long pollIntervalMs,
+        long arbiterDelayMs,
         long repairDelayMs,
         long balanceDelayMs,
         long hotCallsPerSecond,
@@ -22,7 +24,7 @@ public record ControlOptions(
     /** The message round trips that a one-core server affords. */
     public static final long DEFAULT_HOT_CALLS_PER_SECOND = 3_000;
 
-    /** Describes a node that reserves no disk space. */
+    /** Describes a node that reserves no disk space, and whose arbiterDelayMs is two poll intervals. */
     public ControlOptions(
             long pollIntervalMs,
             long repairDelayMs,
@@ -30,7 +32,15 @@ public record ControlOptions(
             long hotCallsPerSecond,
             long isolationDelayMs,
             long rowMemoryBytes) {
-        this(pollIntervalMs, repairDelayMs, balanceDelayMs, hotCallsPerSecond, isolationDelayMs, rowMemoryBytes, 0);
+        this(
+                pollIntervalMs,
+                2 * pollIntervalMs,
+                repairDelayMs,
+                balanceDelayMs,
+                hotCallsPerSecond,
+                isolationDelayMs,
+                rowMemoryBytes,
+                0);
     }
 
     public static ControlOptions createDefault(long rowMemoryBytes) {
@@ -40,6 +50,23 @@ public record ControlOptions(
     /** Returns the timeout after which a parent in the control tree polls the children of its child directly. */
     public long getChildTimeoutMs() {
         return 3 * pollIntervalMs;
+    }
+
+    public ControlOptions withArbiterDelayMs(long delayMs) {
+        return new ControlOptions(
+                pollIntervalMs,
+                delayMs,
+                repairDelayMs,
+                balanceDelayMs,
+                hotCallsPerSecond,
+                isolationDelayMs,
+                rowMemoryBytes,
+                minUsableDiskBytes);
+    }
+
+    /** Returns how long a node from which a shard's arbiter was withdrawn gets no further one of that shard. */
+    public long getArbiterRetryDelayMs() {
+        return 20 * pollIntervalMs;
     }
 
     /** Returns the least time between two reports, or two plans, that events trigger ahead of the next poll. */

@@ -23,6 +23,7 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.CommitPoint;
+import io.hotshard.replication.Members;
 import io.hotshard.replication.RaftReplica;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaOptions;
@@ -61,6 +62,10 @@ public final class ShardReplica implements AutoCloseable {
     private final Clock clock;
     private final SegmentedLog log;
     private final ShardStore store;
+
+    /** Null for a data replica. The store of an arbiter stays empty, and its engine never gets a batch. */
+    private final @Nullable ArbiterFiles arbiterFiles;
+
     private final HeapAccount logCacheHeap;
     private final DiskMonitor disk;
     private final ResourceMonitor resources;
@@ -83,7 +88,9 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment,
             SegmentedLog log,
-            ShardStore store) {
+            ShardStore store,
+            @Nullable ArbiterFiles arbiterFiles) {
+        this.arbiterFiles = arbiterFiles;
         this.clock = environment.clock();
         this.log = log;
         this.store = store;
@@ -117,7 +124,10 @@ public final class ShardReplica implements AutoCloseable {
                 options.electionTimeoutMs(),
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
                 LEARNER_BYTES_PER_SECOND,
-                store.wasDamaged());
+                arbiterFiles == null
+                        ? store.wasDamaged()
+                        : arbiterFiles.getCheckpoints().wasDamaged(),
+                arbiterFiles != null);
         this.witnesses = new WitnessLink(environment.network());
         this.engine = new ShardEngine(
                 context,
@@ -125,7 +135,7 @@ public final class ShardReplica implements AutoCloseable {
                 stateMachine -> new RaftReplica(
                         replicaOptions,
                         log,
-                        store,
+                        arbiterFiles == null ? store : arbiterFiles.getCheckpoints(),
                         store::getCheckpointEndPosition,
                         stateMachine,
                         environment.network(),
@@ -166,6 +176,7 @@ public final class ShardReplica implements AutoCloseable {
     /** Deletes a closed replica's own files. Blocks. The hard state goes first, so no remainder counts in a quorum. */
     public static void deleteFiles(FileSystem files) throws IOException {
         SegmentedLog.deleteHardState(files);
+        ArbiterFiles.deleteHardState(files);
         for (String name : files.listFiles()) {
             if (!name.startsWith(AbandonedFiles.NAME_PREFIX)) {
                 files.deleteFile(name);
@@ -182,6 +193,31 @@ public final class ShardReplica implements AutoCloseable {
             Catalog catalog,
             ShardOptions options,
             ShardEnvironment environment)
+            throws IOException {
+        return openFiles(nodeId, shardId, directory, catalog, options, environment, null);
+    }
+
+    /** Does the same for an arbiter. See {@link Members}. */
+    public static ShardReplica openArbiter(
+            int nodeId,
+            int shardId,
+            Directory directory,
+            Catalog catalog,
+            ShardOptions options,
+            ShardEnvironment environment)
+            throws IOException {
+        ArbiterFiles files = new ArbiterFiles(environment.disk());
+        return openFiles(nodeId, shardId, directory, catalog, options, environment.withDisk(files.getDisk()), files);
+    }
+
+    private static ShardReplica openFiles(
+            int nodeId,
+            int shardId,
+            Directory directory,
+            Catalog catalog,
+            ShardOptions options,
+            ShardEnvironment environment,
+            @Nullable ArbiterFiles arbiterFiles)
             throws IOException {
         FileSystem files = environment.disk().getFileSystem();
         if (SegmentedLog.hasCompactedPrefix(files)) {
@@ -212,7 +248,8 @@ public final class ShardReplica implements AutoCloseable {
         if (log.wasDamaged()) {
             LOGGER.warn("shardId={} has a damaged log, and will be repaired by its leader", shardId);
         }
-        ShardReplica opened = new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store);
+        ShardReplica opened =
+                new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store, arbiterFiles);
         if (diskExhausted) {
             opened.disk.recordExhaustion();
         }
@@ -230,7 +267,7 @@ public final class ShardReplica implements AutoCloseable {
 
     /** Handles a CALLS, EXPORT or CHANGES frame. */
     public void receiveClientFrame(ClientConnection connection, byte[] frame) {
-        if (Frames.getType(frame) == FrameType.CHANGES) {
+        if (Frames.getType(frame) == FrameType.CHANGES && !isArbiter()) {
             changes.receiveFrame(connection, frame);
         } else {
             engine.receiveClientFrame(connection, frame);
@@ -244,7 +281,12 @@ public final class ShardReplica implements AutoCloseable {
 
     /** Handles a request of a backup or a restore. onReply runs on the replica's thread, unless the replica closes. */
     public void receiveBackupRequest(BackupMessage request, Consumer<BackupMessage> onReply) {
-        backups.submitRequest(request, onReply);
+        if (isArbiter()) {
+            onReply.accept(new BackupMessage.Refusal(
+                    "nodeId=" + context.nodeId() + " has only an arbiter, which stores no data"));
+        } else {
+            backups.submitRequest(request, onReply);
+        }
     }
 
     /** Sets the nodes whose agents record this shard's committed position. Call it first before the first poll. */
@@ -267,6 +309,10 @@ public final class ShardReplica implements AutoCloseable {
      * the network. Returns the monotonic time by which to call it again, which is in the past if work remains.
      */
     public long poll() {
+        if (arbiterFiles != null) {
+            arbiterFiles.saveCheckpointIfDue(replica, log);
+            return engine.poll();
+        }
         long nowNs = clock.getMonotonicNs();
         resources.checkResources(nowNs);
         resources.checkNodeBudgets(context.nodeId(), replica);
@@ -312,8 +358,8 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     /** See {@link Replica#changeMembership}. */
-    public boolean changeMembership(long version, List<Integer> voterNodeIds) {
-        return replica.changeMembership(version, voterNodeIds);
+    public boolean changeMembership(long version, Members members) {
+        return replica.changeMembership(version, members);
     }
 
     /**
@@ -394,6 +440,18 @@ public final class ShardReplica implements AutoCloseable {
     /** Makes the shard elect a leader that continues without the lost history on which other shards depend. */
     public void acceptDataLoss() {
         engine.acceptDataLoss();
+    }
+
+    public boolean isArbiter() {
+        return arbiterFiles != null;
+    }
+
+    public long getDurableIndex() {
+        return log.getDurableIndex();
+    }
+
+    public long getCommitIndex() {
+        return replica.getCommitIndex();
     }
 
     /** Returns whether this replica leads and executes calls. */

@@ -159,7 +159,7 @@ final class Leader {
                 metadata.getLineage(),
                 context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
-        this.loans = new Loans(context, ownership, links, pipeline, metadata);
+        this.loans = new Loans(context, ownership, links, pipeline, metadata, replica::hasArbiter);
         this.moves = new Moves(new MoveContext(
                 moveTable,
                 ownership,

@@ -29,6 +29,9 @@ final class Candidate implements Role {
     /** The voters that have answered from their registered directories since the last waiver, which they refute. */
     private final Set<Integer> intactNodeIds = new HashSet<>();
 
+    /** The members that have answered the open pre-vote, whether or not they granted it. */
+    private final Set<Integer> respondedNodeIds = new HashSet<>();
+
     private boolean preVoteOpen;
     private boolean yieldedToPreferredCandidate;
     private long retryDeadlineNs;
@@ -59,6 +62,7 @@ final class Candidate implements Role {
     private void startPreVote() {
         preVoteOpen = true;
         Arrays.fill(preVotes, null);
+        respondedNodeIds.clear();
         requestVotes(true);
         handleResponse(context.options.nodeId(), createOwnVote(true));
     }
@@ -83,11 +87,19 @@ final class Candidate implements Role {
         if (evaluateTrust(senderNodeId, response) != Trust.EXCLUDED) {
             intactNodeIds.add(senderNodeId);
         }
-        if (!response.granted()
-                || response.header().term() != context.getTerm()
-                || response.candidateIncarnation() != context.incarnation) {
+        if (response.header().term() != context.getTerm() || response.candidateIncarnation() != context.incarnation) {
             return;
         }
+        respondedNodeIds.add(senderNodeId);
+        if (response.granted()) {
+            recordVote(senderNodeId, response);
+        }
+        if (response.preVote() && preVoteOpen && isQuorum(preVotes) && hasReachedDataMajority() && !hasWon()) {
+            finishPreVote();
+        }
+    }
+
+    private void recordVote(int senderNodeId, VoteResponse response) {
         if (evaluateTrust(senderNodeId, response) == Trust.EXCLUDED) {
             outdatedNodeIds.add(senderNodeId);
         } else {
@@ -97,10 +109,15 @@ final class Candidate implements Role {
             votes[memberNodeIds.indexOf(senderNodeId)] = response;
         } else if (preVoteOpen) {
             preVotes[memberNodeIds.indexOf(senderNodeId)] = response;
-            if (isQuorum(preVotes) && !hasWon()) {
-                finishPreVote();
-            }
         }
+    }
+
+    /** Arbiters could otherwise keep electing a leader that cannot commit. */
+    private boolean hasReachedDataMajority() {
+        Quorum quorum = context.membership.getDataQuorum();
+        memberNodeIds.forEach(
+                nodeId -> quorum.addValue(nodeId, respondedNodeIds.contains(nodeId) ? 1 : 0, Trust.VERIFIED));
+        return quorum.takeResult() == 1;
     }
 
     /** A voter can have been destroyed since its last answer. */

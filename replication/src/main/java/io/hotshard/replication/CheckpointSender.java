@@ -2,11 +2,12 @@ package io.hotshard.replication;
 
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.TransferProgress;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.LogPosition;
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Streams the latest checkpoint to one follower, with go-back-N retransmission. It has no timer: a chunk counts as
@@ -26,6 +27,7 @@ final class CheckpointSender {
     private final CatchUpThrottle throttle;
     private final long transferId;
     private final CheckpointTransfer.Source source;
+    private final Supplier<Header> headerFactory;
     private final LogPosition position;
     private final long sizeBytes;
     private final boolean optional;
@@ -42,19 +44,21 @@ final class CheckpointSender {
     private boolean endRead;
     private boolean closed;
 
-    /** optional is passed to the follower's {@link TransferAdmission}, and onReadError to the checkpoint's source. */
+    /** optional is passed to the follower's {@link TransferAdmission}. This closes source. */
     CheckpointSender(
             ReplicaContext context,
             FrameSender frameSender,
             CatchUpThrottle throttle,
             boolean optional,
-            BooleanSupplier onReadError) {
+            CheckpointTransfer.Source source,
+            Supplier<Header> headerFactory) {
+        this.headerFactory = headerFactory;
         this.optional = optional;
         this.context = context;
         this.frameSender = frameSender;
         this.throttle = throttle;
         transferId = context.allocateSequence();
-        source = context.checkpoints.openSource(onReadError);
+        this.source = source;
         position = source.getPosition();
         sizeBytes = source.getSizeBytes();
         readChunks();
@@ -125,7 +129,7 @@ final class CheckpointSender {
         long sequence = context.allocateSequence();
         unreceivedChunks.add(new SentChunk(chunkIndex, sequence, bytes));
         frameSender.sendMessage(new CheckpointChunk(
-                context.createHeader(), sequence, transferId, position, sizeBytes, optional, chunkIndex, bytes));
+                headerFactory.get(), sequence, transferId, position, sizeBytes, optional, chunkIndex, bytes));
     }
 
     void close() {

@@ -16,8 +16,10 @@ import java.util.stream.Stream;
  * @param index the index of the entry that set the voters; 0 for the initial voters until the first leader logs them
  * @param version that of the change that leads to voterNodeIds
  * @param previousVersion that of the change before, which was complete when this one began
- * @param voterNodeIds the preferred leader first
+ * @param voterNodeIds in the order in which they stand for election
  * @param outgoingVoterNodeIds the previous voters if the configuration is joint, and otherwise empty
+ * @param dataNodeIds see {@link Members}
+ * @param outgoingDataNodeIds the same for outgoingVoterNodeIds
  */
 record Configuration(
         long index,
@@ -25,16 +27,25 @@ record Configuration(
         long previousVersion,
         List<Integer> voterNodeIds,
         List<Integer> outgoingVoterNodeIds,
+        List<Integer> dataNodeIds,
+        List<Integer> outgoingDataNodeIds,
         Registry registry) {
     static final int MAX_VOTER_COUNT = 7;
     /** What a replica has until a leader sends it the first entry or a checkpoint. */
-    static final Configuration NONE = new Configuration(0, -1, -1, List.of(), List.of(), Registry.EMPTY);
+    static final Configuration NONE =
+            new Configuration(0, -1, -1, List.of(), List.of(), List.of(), List.of(), Registry.EMPTY);
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+    private static final int VERSION_WITHOUT_ARBITERS = 2;
     private static final int VERSION_WITHOUT_REGISTRY = 1;
 
     static Configuration createInitial(List<Integer> voterNodeIds) {
-        return new Configuration(0, 0, 0, copyValidVoters(voterNodeIds), List.of(), Registry.EMPTY);
+        return createUnlogged(0, voterNodeIds, Registry.EMPTY);
+    }
+
+    private static Configuration createUnlogged(long version, List<Integer> voterNodeIds, Registry registry) {
+        List<Integer> nodeIds = copyValidVoters(voterNodeIds);
+        return new Configuration(0, version, version, nodeIds, List.of(), nodeIds, List.of(), registry);
     }
 
     static List<Integer> copyValidVoters(List<Integer> voterNodeIds) {
@@ -51,13 +62,28 @@ record Configuration(
                 && nodeIds.stream().allMatch(nodeId -> nodeId >= 0);
     }
 
-    Configuration createJoint(long entryIndex, long newVersion, List<Integer> newVoterNodeIds) {
-        return new Configuration(entryIndex, newVersion, version, newVoterNodeIds, voterNodeIds, registry);
+    Configuration createJoint(long entryIndex, long newVersion, Members members) {
+        return new Configuration(
+                entryIndex,
+                newVersion,
+                version,
+                members.voterNodeIds(),
+                voterNodeIds,
+                members.dataNodeIds(),
+                dataNodeIds,
+                registry);
     }
 
     Configuration createFinal(long entryIndex) {
         return new Configuration(
-                entryIndex, version, previousVersion, voterNodeIds, List.of(), registry.retainNodes(voterNodeIds));
+                entryIndex,
+                version,
+                previousVersion,
+                voterNodeIds,
+                List.of(),
+                dataNodeIds,
+                List.of(),
+                registry.retainNodes(getMembers().listNodeIds()));
     }
 
     /** The first registry also logs the initial voters, so that an empty replica learns them like any others. */
@@ -68,19 +94,33 @@ record Configuration(
                 previousVersion,
                 voterNodeIds,
                 outgoingVoterNodeIds,
+                dataNodeIds,
+                outgoingDataNodeIds,
                 newRegistry);
     }
 
     /** Registers no replica, so only forced votes count, and the winner's first entry logs newVoterNodeIds. */
     Configuration withForcedVoters(List<Integer> newVoterNodeIds) {
-        long knownVersion = Math.max(version, 0);
-        return new Configuration(
-                0,
-                knownVersion,
-                knownVersion,
-                copyValidVoters(newVoterNodeIds),
-                List.of(),
-                registry.retainNodes(List.of()));
+        // Forced voters include no arbiter, so the change that added one must take effect again.
+        long knownVersion = Math.max(hasArbiter() ? version - 1 : version, 0);
+        return createUnlogged(knownVersion, newVoterNodeIds, registry.retainNodes(List.of()));
+    }
+
+    /** Returns the members to which a joint configuration leads. There must be voters. */
+    Members getMembers() {
+        return new Members(voterNodeIds, dataNodeIds);
+    }
+
+    boolean hasArbiter() {
+        return listMemberNodeIds().stream().anyMatch(this::isArbiter);
+    }
+
+    boolean isVoter(int nodeId) {
+        return voterNodeIds.contains(nodeId) || outgoingVoterNodeIds.contains(nodeId);
+    }
+
+    boolean isArbiter(int nodeId) {
+        return isVoter(nodeId) && !dataNodeIds.contains(nodeId) && !outgoingDataNodeIds.contains(nodeId);
     }
 
     long getEntryIndex() {
@@ -102,9 +142,10 @@ record Configuration(
         return !outgoingVoterNodeIds.isEmpty();
     }
 
-    /** Returns the voters and then those that are only outgoing. An index in this list is a rank. */
+    /** Returns the voters, those that are only outgoing, and the demoted replicas. An index in this list is a rank. */
     List<Integer> listMemberNodeIds() {
-        return Stream.concat(voterNodeIds.stream(), outgoingVoterNodeIds.stream())
+        return Stream.of(voterNodeIds, outgoingVoterNodeIds, dataNodeIds, outgoingDataNodeIds)
+                .flatMap(List::stream)
                 .distinct()
                 .toList();
     }
@@ -115,7 +156,7 @@ record Configuration(
         writer.writeLong(index);
         writer.writeLong(version);
         writer.writeLong(previousVersion);
-        for (List<Integer> nodeIds : List.of(voterNodeIds, outgoingVoterNodeIds)) {
+        for (List<Integer> nodeIds : List.of(voterNodeIds, outgoingVoterNodeIds, dataNodeIds, outgoingDataNodeIds)) {
             writer.writeVarLong(nodeIds.size());
             nodeIds.forEach(writer::writeVarLong);
         }
@@ -128,13 +169,20 @@ record Configuration(
         int format = reader.readByte();
         UnsupportedFormatException.checkVersion(
                 "the voter configuration", format, VERSION_WITHOUT_REGISTRY, FORMAT_VERSION);
+        long index = reader.readLong();
+        long version = reader.readLong();
+        long previousVersion = reader.readLong();
+        List<Integer> voterNodeIds = readNodeIds(reader);
+        List<Integer> outgoingVoterNodeIds = readNodeIds(reader);
         return new Configuration(
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                readNodeIds(reader),
-                readNodeIds(reader),
-                format == FORMAT_VERSION ? Registry.readFrom(reader) : Registry.EMPTY);
+                index,
+                version,
+                previousVersion,
+                voterNodeIds,
+                outgoingVoterNodeIds,
+                format == FORMAT_VERSION ? readNodeIds(reader) : voterNodeIds,
+                format == FORMAT_VERSION ? readNodeIds(reader) : outgoingVoterNodeIds,
+                format >= VERSION_WITHOUT_ARBITERS ? Registry.readFrom(reader) : Registry.EMPTY);
     }
 
     static List<Integer> readNodeIds(ByteReader reader) {

@@ -52,7 +52,7 @@ final class DiscardCoordinator {
 
     /** This counts copies, verified or not, because after a restart of all replicas no commit is possible without follower. */
     private long computeIndexStoredWithout(Replicator follower) {
-        Quorum quorum = context.membership.getQuorum();
+        Quorum quorum = context.membership.getDataQuorum();
         long ownIndex = context.getDiscardState().hasDurableState() ? context.log.getDurableIndex() : 0;
         quorum.addValue(context.options.nodeId(), ownIndex, Trust.VERIFIED);
         for (Replicator other : replicators.getAll()) {

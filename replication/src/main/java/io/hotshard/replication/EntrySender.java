@@ -19,6 +19,9 @@ final class EntrySender {
     /** The limit of that, and the time for a follower whose node has over twice the load of the preferred one's. */
     private static final long MAX_DEFERRAL_NS = 50_000_000;
 
+    /** The time between two frames to an arbiter that no commit waits for. */
+    private static final long ARBITER_DEFERRAL_NS = 25_000_000;
+
     /** With this many bytes in a frame, a further delay would save little. */
     private static final int MAX_DEFERRED_BYTES = 256 * 1024;
 
@@ -52,8 +55,12 @@ final class EntrySender {
         int missingCount = replicators.countRequiredFollowers() + (isOwnLogBehind() ? 1 : 0);
         AppendFrame sharedFrame = null;
         for (Replicator replicator : preferredReplicators) {
+            replicator.setMaxSendableIndex(computeMaxSendableIndex(replicator));
             boolean deferrable = replicator.canAcknowledgePromptly() && missingCount-- <= 0;
             long sendTimeNs = deferrable ? getDeferredSendTimeNs(replicator) : 0;
+            if (replicator.isArbiter()) {
+                sendTimeNs = getArbiterSendTimeNs(replicator);
+            }
             if (sendTimeNs <= context.getNowNs()) {
                 sharedFrame = sendEntries(replicator, sharedFrame);
             } else {
@@ -61,6 +68,31 @@ final class EntrySender {
             }
         }
         return deadlineNs;
+    }
+
+    /**
+     * An arbiter's acknowledgement can commit an entry, so it gets only what a majority of the data replicas has stored. A
+     * demoted replica gets only what a restart of this leader cannot lose.
+     */
+    private long computeMaxSendableIndex(Replicator replicator) {
+        long commitIndex = context.applier.getCommitIndex();
+        long durableIndex = context.log.getDurableIndex();
+        if (!replicator.isArbiter()) {
+            return replicator.isDemoted() ? Math.max(commitIndex, durableIndex) : context.log.getLastIndex();
+        }
+        long storedIndex = replicators.computeDataMajorityValue(durableIndex, Replicator::getDurableIndex);
+        return needsArbiters() ? Math.max(commitIndex, storedIndex) : commitIndex;
+    }
+
+    private boolean needsArbiters() {
+        return context.getNowNs() >= commitTimer.getOverdueTimeNs() || !replicators.hasQuorumWithoutArbiters();
+    }
+
+    private long getArbiterSendTimeNs(Replicator arbiter) {
+        if (!arbiter.hasSendableEntries()) {
+            return Long.MAX_VALUE;
+        }
+        return needsArbiters() || !arbiter.isVerified() ? 0 : arbiter.getLastEntrySendNs() + ARBITER_DEFERRAL_NS;
     }
 
     /** Returns whether the last commit did without this replica's log, as the next one then probably will. */

@@ -12,7 +12,6 @@ import java.util.List;
 
 /** Appends entries, replicates them and decides their commit, for one term. */
 final class Leader implements Role {
-    private static final byte[] NO_PAYLOAD = new byte[0];
 
     private final ReplicaContext context;
     private final Log log;
@@ -38,8 +37,9 @@ final class Leader implements Role {
         termStartIndex = log.getLastIndex() + 1;
         replicators = new Replicators(context, this::handleReadError);
         replicators.updateLinks(
-                List.of(),
-                nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.getVoterIdentity(nodeId)));
+                null,
+                (nodeId, isArbiter) ->
+                        new Replicator(context, nodeId, isArbiter, termStartIndex, candidate.getVoterIdentity(nodeId)));
         entrySender = new EntrySender(context, replicators);
         readConfirmer = new ReadConfirmer(context, replicators);
         quorumClock = new QuorumClock(context, replicators);
@@ -49,7 +49,7 @@ final class Leader implements Role {
         registrar = new Registrar(context, replicators, this::appendConfiguration);
         registrar.registerReplicas(candidate::hasForcedVote);
         if (log.getLastIndex() < termStartIndex) {
-            appendEntry(RaftLog.NO_OP, NO_PAYLOAD);
+            appendEntry(RaftLog.NO_OP, RaftLog.NO_PAYLOAD);
         }
     }
 
@@ -145,11 +145,11 @@ final class Leader implements Role {
         }
     }
 
-    /** Returns whether no quorum has responded lately. The leader must then stop its heartbeats. */
+    /** Returns whether too few replicas for a commit have responded lately. The leader must then stop its heartbeats. */
     boolean hasLostQuorum() {
         long nowNs = context.getNowNs();
         if (nowNs >= quorumDeadlineNs) {
-            long contactNs = replicators.computeQuorumValue(nowNs, Replicator::getLastResponseNs);
+            long contactNs = replicators.computeCommitValue(nowNs, Replicator::getLastResponseNs);
             quorumDeadlineNs = contactNs + context.electionTimeoutNs + context.heartbeatIntervalNs;
         }
         return nowNs >= quorumDeadlineNs;

@@ -23,7 +23,9 @@ final class Membership {
 
     private Configuration configuration = Configuration.NONE;
     private List<Integer> memberNodeIds = List.of();
-    private Quorum quorum = new Quorum(Configuration.NONE);
+    private Quorum quorum = new Quorum(List.of(), List.of());
+    private Quorum dataQuorum = quorum;
+    private boolean hasArbiter;
     private int ownRank;
     private @Nullable RemovalNotice removalNotice;
 
@@ -53,7 +55,9 @@ final class Membership {
         }
         configuration = forcedVoterNodeIds.isEmpty() ? latest : latest.withForcedVoters(forcedVoterNodeIds);
         memberNodeIds = configuration.listMemberNodeIds();
-        quorum = new Quorum(configuration);
+        quorum = new Quorum(configuration.voterNodeIds(), configuration.outgoingVoterNodeIds());
+        dataQuorum = new Quorum(configuration.dataNodeIds(), configuration.outgoingDataNodeIds());
+        hasArbiter = configuration.hasArbiter();
         ownRank = getRank(nodeId);
     }
 
@@ -81,7 +85,16 @@ final class Membership {
         return quorum;
     }
 
-    /** Returns the voters of both halves, by rank. */
+    /** Returns the rule over the data replicas, demoted ones included. It counts copies, so add each as verified. */
+    Quorum getDataQuorum() {
+        return dataQuorum;
+    }
+
+    boolean hasArbiter() {
+        return hasArbiter;
+    }
+
+    /** Returns the voters and the demoted replicas of both halves, by rank. */
     List<Integer> getMemberNodeIds() {
         return memberNodeIds;
     }
@@ -125,6 +138,8 @@ final class Membership {
         return new MembershipStatus(
                 configuration.voterNodeIds(),
                 configuration.outgoingVoterNodeIds(),
+                configuration.dataNodeIds(),
+                configuration.outgoingDataNodeIds(),
                 learnerNodeIds,
                 configuration.index(),
                 !memberNodeIds.isEmpty() && configuration.index() <= commitIndex,

@@ -13,7 +13,7 @@ final class MembershipChange {
     /** A handover pauses the shard, so one that failed is repeated after this many election timeouts. */
     private static final int HANDOVER_RETRY_FACTOR = 5;
 
-    private record Target(long version, List<Integer> voterNodeIds) {}
+    private record Target(long version, Members members) {}
 
     private final ReplicaContext context;
     private final Replicators replicators;
@@ -40,16 +40,27 @@ final class MembershipChange {
     }
 
     /** See {@link Replica#changeMembership}. The leader must have committed an entry of its term. */
-    boolean requestChange(long version, List<Integer> voterNodeIds) {
+    boolean requestChange(long version, Members members) {
         Configuration configuration = context.membership.getConfiguration();
-        Target request = new Target(version, voterNodeIds);
-        Target latest = target != null ? target : new Target(configuration.version(), configuration.voterNodeIds());
+        Target request = new Target(version, members);
+        Target latest = target != null ? target : new Target(configuration.version(), configuration.getMembers());
         if (version <= latest.version() || !context.membership.isSettled(context.applier.getCommitIndex())) {
             return request.equals(latest);
         }
+        if (changesRole(members)) {
+            return false;
+        }
         target = request;
-        updateLinks(voterNodeIds);
+        updateLinks(members);
         return true;
+    }
+
+    /** A node has one replica of a shard, so an arbiter must leave before its node can store the data, and conversely. */
+    private boolean changesRole(Members members) {
+        Configuration configuration = context.membership.getConfiguration();
+        return members.listNodeIds().stream()
+                .filter(context.membership::isMember)
+                .anyMatch(nodeId -> members.isArbiter(nodeId) != configuration.isArbiter(nodeId));
     }
 
     /** Takes the next step if it is due. Responses and heartbeats prompt the polls, so there is no deadline. */
@@ -63,20 +74,21 @@ final class MembershipChange {
         }
         long nextIndex = context.log.getLastIndex() + 1;
         if (target != null) {
-            if (isReady(target.voterNodeIds())) {
-                appendConfiguration(configuration.createJoint(nextIndex, target.version(), target.voterNodeIds()));
+            if (isReady(target.members().voterNodeIds())
+                    && isReady(target.members().dataNodeIds())) {
+                appendConfiguration(configuration.createJoint(nextIndex, target.version(), target.members()));
             }
-        } else if (configuration.voterNodeIds().contains(context.options.nodeId())) {
+        } else if (configuration.dataNodeIds().contains(context.options.nodeId())) {
             appendConfiguration(configuration.createFinal(nextIndex));
         } else {
             handOver(configuration.voterNodeIds().getFirst());
         }
     }
 
-    /** Returns whether every learner has caught up, and the new voters could commit the joint entry at once. */
-    private boolean isReady(List<Integer> voterNodeIds) {
+    /** Returns whether each learner among nodeIds has caught up, and a majority could store the joint entry at once. */
+    private boolean isReady(List<Integer> nodeIds) {
         int readyCount = 0;
-        for (int nodeId : voterNodeIds) {
+        for (int nodeId : nodeIds) {
             Replicator replicator = replicators.findReplicator(nodeId);
             if (replicator == null || (replicator.isVerified() && replicator.isCaughtUp())) {
                 readyCount++;
@@ -84,14 +96,14 @@ final class MembershipChange {
                 return false;
             }
         }
-        return readyCount >= Quorum.getMajoritySize(voterNodeIds.size());
+        return readyCount >= Quorum.getMajoritySize(nodeIds.size());
     }
 
     private void appendConfiguration(Configuration configuration) {
         target = null;
         preferredOnlyUntilNs = context.getNowNs() + context.heartbeatIntervalNs;
         configurationAppender.accept(configuration);
-        updateLinks(List.of());
+        updateLinks(null);
     }
 
     /** The successor appends the final entry, so a leader is always a member of its latest configuration. */
@@ -104,7 +116,7 @@ final class MembershipChange {
         }
     }
 
-    private void updateLinks(List<Integer> targetNodeIds) {
-        replicators.updateLinks(targetNodeIds, nodeId -> Replicator.createProbing(context, nodeId));
+    private void updateLinks(@Nullable Members members) {
+        replicators.updateLinks(members, (nodeId, isArbiter) -> Replicator.createProbing(context, nodeId, isArbiter));
     }
 }

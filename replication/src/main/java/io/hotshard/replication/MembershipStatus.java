@@ -6,8 +6,10 @@ import java.util.stream.Stream;
 /**
  * The latest configuration that a replica holds. Of two committed ones, that with the higher index is the later.
  *
- * @param voterNodeIds the preferred leader first; empty if the replica has no configuration yet
+ * @param voterNodeIds empty if the replica has no configuration yet
  * @param outgoingVoterNodeIds the previous voters during a joint change, and otherwise empty
+ * @param dataNodeIds see {@link Members}
+ * @param outgoingDataNodeIds the same for outgoingVoterNodeIds
  * @param learnerNodeIds the nodes that are catching up in order to become voters; empty unless the replica leads
  * @param index the log index of the configuration entry; 0 until the first leader has logged the initial voters
  * @param committed whether the replica knows that this entry is committed
@@ -18,6 +20,8 @@ import java.util.stream.Stream;
 public record MembershipStatus(
         List<Integer> voterNodeIds,
         List<Integer> outgoingVoterNodeIds,
+        List<Integer> dataNodeIds,
+        List<Integer> outgoingDataNodeIds,
         List<Integer> learnerNodeIds,
         long index,
         boolean committed,
@@ -25,7 +29,20 @@ public record MembershipStatus(
         boolean removed) {
     /** Returns one set, two during a joint change, or none if the replica has no configuration. */
     public List<List<Integer>> listVoterSets() {
-        return Stream.of(voterNodeIds, outgoingVoterNodeIds)
+        return listHalves(voterNodeIds, outgoingVoterNodeIds);
+    }
+
+    /** Returns the data replicas that belong to each of {@link #listVoterSets}. */
+    public List<List<Integer>> listDataSets() {
+        return listHalves(dataNodeIds, outgoingDataNodeIds);
+    }
+
+    public boolean hasArbiter() {
+        return !dataNodeIds.containsAll(voterNodeIds) || !outgoingDataNodeIds.containsAll(outgoingVoterNodeIds);
+    }
+
+    private static List<List<Integer>> listHalves(List<Integer> incomingNodeIds, List<Integer> outgoingNodeIds) {
+        return Stream.of(incomingNodeIds, outgoingNodeIds)
                 .filter(nodeIds -> !nodeIds.isEmpty())
                 .toList();
     }

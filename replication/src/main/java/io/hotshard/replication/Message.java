@@ -9,8 +9,20 @@ import org.jspecify.annotations.Nullable;
 sealed interface Message {
     Header header();
 
-    /** The sender's state when it created the message. */
-    record Header(long term, Identity identity, CommitPoint commitPoint) {
+    /** What a leader takes the receiver of its frame to be. */
+    enum Recipient {
+        DATA_REPLICA,
+        /** A data replica that the leader's timeline did not need, because it was demoted before that started. */
+        DEMOTED_REPLICA,
+        ARBITER
+    }
+
+    /** The sender's state when it created the message. recipient applies only to the frames of a {@link Replicator}. */
+    record Header(long term, Identity identity, CommitPoint commitPoint, Recipient recipient) {
+        Header(long term, Identity identity, CommitPoint commitPoint) {
+            this(term, identity, commitPoint, Recipient.DATA_REPLICA);
+        }
+
         long incarnation() {
             return identity.incarnation();
         }

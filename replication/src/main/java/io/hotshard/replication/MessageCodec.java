@@ -13,6 +13,7 @@ import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
@@ -29,14 +30,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Encodes a message as {@code frameHeader term:8 identity:17 commitPoint:24 kind:1} and then its record's fields in
+ * Encodes a message as {@code frameHeader term:8 identity:18 commitPoint:24 recipient:1 kind:1} and then its record's fields in
  * order. Fields have fixed widths, so that a frame with a payload is allocated once, at its exact size.
  */
 final class MessageCodec {
     static final int ENTRY_HEADER_BYTES = Long.BYTES + 1 + Integer.BYTES;
 
-    private static final int SMALL_FRAME_BYTES = 160;
+    private static final int SMALL_FRAME_BYTES = 176;
     private static final Kind[] KINDS = Kind.values();
+    private static final Recipient[] RECIPIENTS = Recipient.values();
     private static final DiskState[] DISK_STATES = DiskState.values();
     private static final DiscardState[] DISCARD_STATES = DiscardState.values();
 
@@ -130,13 +132,16 @@ final class MessageCodec {
         writer.writeLong(header.incarnation());
         writer.writeLong(header.identity().directoryId());
         writer.writeBoolean(header.identity().verified());
+        writer.writeBoolean(header.identity().arbiter());
         header.commitPoint().writeTo(writer);
+        writer.writeByte(header.recipient().ordinal());
     }
 
     private static Header readHeader(ByteReader reader) {
         long term = readCounter(reader);
-        Identity identity = new Identity(reader.readLong(), reader.readLong(), reader.readBoolean());
-        return new Header(term, identity, CommitPoint.readFrom(reader));
+        Identity identity =
+                new Identity(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readBoolean());
+        return new Header(term, identity, CommitPoint.readFrom(reader), reader.readEnum(RECIPIENTS));
     }
 
     private static void writeVoteRequest(ByteWriter writer, VoteRequest request) {
@@ -212,7 +217,8 @@ final class MessageCodec {
     private static void checkConfiguration(LogEntry entry) {
         Configuration configuration = Configuration.decodeBytes(entry.payload());
         if (configuration.getEntryIndex() != entry.index()
-                || configuration.voterNodeIds().isEmpty()) {
+                || configuration.voterNodeIds().isEmpty()
+                || configuration.dataNodeIds().isEmpty()) {
             throw new MalformedDataException("entry at index=" + entry.index() + " holds " + configuration);
         }
     }

@@ -15,8 +15,9 @@ final class Quorum {
 
     private final VoterSet[] voterSets;
 
-    Quorum(Configuration configuration) {
-        voterSets = Stream.of(configuration.voterNodeIds(), configuration.outgoingVoterNodeIds())
+    /** outgoingNodeIds is empty unless the configuration is joint. */
+    Quorum(List<Integer> incomingNodeIds, List<Integer> outgoingNodeIds) {
+        voterSets = Stream.of(incomingNodeIds, outgoingNodeIds)
                 .filter(nodeIds -> !nodeIds.isEmpty())
                 .map(VoterSet::new)
                 .toArray(VoterSet[]::new);

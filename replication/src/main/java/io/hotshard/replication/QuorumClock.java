@@ -81,7 +81,7 @@ final class QuorumClock {
         long maxTimeMs = ownTimeMs;
         for (Replicator replicator : replicators.getAll()) {
             FollowerClock clock = replicator.getClock();
-            if (!replicator.isLearner() && nowNs - Math.max(startNs, clock.getResponseNs()) < REPORT_TIMEOUT_NS) {
+            if (replicator.isVoter() && nowNs - Math.max(startNs, clock.getResponseNs()) < REPORT_TIMEOUT_NS) {
                 maxTimeMs = Math.max(maxTimeMs, clock.extrapolateLastReport(nowNs));
             }
         }
@@ -104,7 +104,7 @@ final class QuorumClock {
 
     private boolean hasAllReports(long nowNs) {
         for (Replicator replicator : replicators.getAll()) {
-            if (!replicator.isLearner() && replicator.getClock().getMinTimeMs(nowNs) == Quorum.NO_VALUE) {
+            if (replicator.isVoter() && replicator.getClock().getMinTimeMs(nowNs) == Quorum.NO_VALUE) {
                 return false;
             }
         }
@@ -121,7 +121,7 @@ final class QuorumClock {
         long maxAdvancedTimeMs = ownAdvancedTimeMs;
         long maxWallTimeMs = ownTimeMs;
         for (Replicator replicator : replicators.getAll()) {
-            if (!replicator.isLearner()) {
+            if (replicator.isVoter()) {
                 maxWallTimeMs = Math.max(maxWallTimeMs, replicator.getClock().getMinTimeMs(nowNs));
                 maxAdvancedTimeMs =
                         Math.max(maxAdvancedTimeMs, replicator.getClock().getAdvancedTimeMs(nowNs));

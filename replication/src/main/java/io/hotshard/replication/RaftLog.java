@@ -10,7 +10,7 @@ import java.util.List;
 /** Raft's entry types, and its queries over a {@link Log}. */
 final class RaftLog {
     static final int BATCH = 0;
-    /** Starts a term in which no registration is due. The state machine does not see it. */
+    /** Starts a term in which no registration is due, and replaces each batch on an arbiter. The state machine does not see it. */
     static final int NO_OP = 1;
     /** Holds a {@link Configuration}. The state machine does not see it. */
     static final int CONFIGURATION = LogEntry.PINNED_TYPE;
@@ -23,6 +23,8 @@ final class RaftLog {
     /** Orders logs by their last positions, from the least to the most up to date. */
     static final Comparator<LogPosition> RECENCY =
             Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
+
+    static final byte[] NO_PAYLOAD = new byte[0];
 
     private RaftLog() {}
 
@@ -74,6 +76,14 @@ final class RaftLog {
             byteCount += MessageCodec.ENTRY_HEADER_BYTES + entry.payload().length;
         }
         return entries;
+    }
+
+    /** Returns entries as an arbiter stores them. */
+    static List<LogEntry> omitBatches(List<LogEntry> entries) {
+        return entries.stream()
+                .map(entry ->
+                        entry.type() == BATCH ? new LogEntry(entry.term(), entry.index(), NO_OP, NO_PAYLOAD) : entry)
+                .toList();
     }
 
     static IllegalStateException createDivergenceError(LogPosition position, LogPosition committedPosition) {

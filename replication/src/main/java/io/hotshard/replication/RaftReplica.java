@@ -11,6 +11,7 @@ import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.TakeoverRequest;
@@ -119,9 +120,27 @@ public final class RaftReplica implements Replica {
             if (role instanceof Candidate) {
                 context.membership.handleRemovalNotice(notice);
             }
-        } else if (admitMessage(senderNodeId, message)) {
+        } else if (hasExpectedRoles(senderNodeId, message) && admitMessage(senderNodeId, message)) {
             handleMessage(senderNodeId, message);
         }
+    }
+
+    /** A node with an outdated directory can run an arbiter where its peers expect a data replica, and conversely. */
+    private boolean hasExpectedRoles(int senderNodeId, Message message) {
+        boolean isFromArbiter = message.header().identity().arbiter();
+        return switch (message) {
+            case Append _, CheckpointChunk _ ->
+                context.options.arbiter() == (message.header().recipient() == Recipient.ARBITER);
+            case AppendResponse _
+            when role instanceof Leader leader -> {
+                Replicator replicator = leader.getReplicators().findReplicator(senderNodeId);
+                yield replicator != null && replicator.isArbiter() == isFromArbiter;
+            }
+            case VoteResponse _
+            when role instanceof Candidate ->
+                context.membership.getConfiguration().isArbiter(senderNodeId) == isFromArbiter;
+            default -> true;
+        };
     }
 
     /** A leader is followed whatever the configuration says, since only a leader can bring a newer one. */
@@ -387,10 +406,14 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
-    public boolean changeMembership(long version, List<Integer> voterNodeIds) {
-        List<Integer> validNodeIds = Configuration.copyValidVoters(voterNodeIds);
+    public boolean changeMembership(long version, Members members) {
         prepareForInput();
-        return applier.isLeading() && requireLeader().getMembershipChange().requestChange(version, validNodeIds);
+        return applier.isLeading() && requireLeader().getMembershipChange().requestChange(version, members);
+    }
+
+    @Override
+    public boolean hasArbiter() {
+        return context.membership.hasArbiter();
     }
 
     @Override
@@ -407,8 +430,8 @@ public final class RaftReplica implements Replica {
 
     @Override
     public int getPreferredLeaderNodeId() {
-        List<Integer> voterNodeIds = context.membership.getConfiguration().voterNodeIds();
-        return voterNodeIds.isEmpty() ? Frames.NO_NODE : voterNodeIds.getFirst();
+        List<Integer> dataNodeIds = context.membership.getConfiguration().dataNodeIds();
+        return dataNodeIds.isEmpty() ? Frames.NO_NODE : dataNodeIds.getFirst();
     }
 
     @Override
@@ -590,6 +613,7 @@ public final class RaftReplica implements Replica {
     @Override
     public ReplicaStatus getStatus() {
         ReplicaStatus.Role statusRole = switch (role) {
+            case Follower _ when context.options.arbiter() -> ReplicaStatus.Role.ARBITER;
             case Follower _ ->
                 context.isRejoining() || context.isRebuilding()
                         ? ReplicaStatus.Role.REJOINING

@@ -59,7 +59,7 @@ final class ReadConfirmer {
             retryDeadlineNs = context.getNowNs() + context.electionTimeoutNs / 40;
         } else if (context.getNowNs() >= retryDeadlineNs) {
             for (Replicator replicator : replicators.getAll()) {
-                if (!replicator.isLearner() && replicator.getAnsweredSequence() < sentRound) {
+                if (replicator.isVoter() && replicator.getAnsweredSequence() < sentRound) {
                     replicator.sendHeartbeat();
                 }
             }
@@ -73,7 +73,7 @@ final class ReadConfirmer {
         if (configuration.index() != askedConfiguration.index()) {
             askedConfiguration = configuration;
             preferredReplicators = Arrays.stream(replicators.getAll())
-                    .filter(replicator -> !replicator.isLearner())
+                    .filter(replicator -> replicator.isVoter())
                     .toArray(Replicator[]::new);
         }
         Arrays.sort(preferredReplicators, PREFERENCE);

@@ -39,7 +39,7 @@ final class RemovalCheck {
     /** A replica that lacks its checkpoint can have lost the configuration that names it. */
     private boolean hasLoggedRemoval() {
         return !context.hasLogGap()
-                && !context.membership.getConfiguration().voterNodeIds().contains(context.options.nodeId());
+                && !context.membership.getConfiguration().dataNodeIds().contains(context.options.nodeId());
     }
 
     /** See {@link Replica#confirmRemoval}. */

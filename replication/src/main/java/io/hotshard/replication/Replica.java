@@ -86,16 +86,18 @@ public interface Replica {
     boolean isTransferringLeadership();
 
     /**
-     * Starts replacing the voters with voterNodeIds, the preferred leader first. New nodes catch up as learners, and
+     * Starts replacing the replicas and their roles with members. New nodes catch up as learners, and
      * one joint change follows. A change of leader can abandon the learners, so the caller repeats this until a status
      * reports version as committed.
      *
      * @param version orders the requests, so that a stale one cannot undo a later one; the initial voters have 0. A
      *     higher version replaces a change that is still in its learner stage.
      * @return whether this replica leads, and the change to version is in progress or complete
-     * @throws IllegalArgumentException if voterNodeIds is empty, too long or has a duplicate
      */
-    boolean changeMembership(long version, List<Integer> voterNodeIds);
+    boolean changeMembership(long version, Members members);
+
+    /** Returns whether the latest configuration has an arbiter, and so a demoted replica that is probably unavailable. */
+    boolean hasArbiter();
 
     /**
      * Returns whether this replica may be deleted, given that the shard has moved to voterNodeIds, which exclude it.
@@ -109,7 +111,7 @@ public interface Replica {
      */
     boolean confirmRemoval(int nodeId, CommitPoint point);
 
-    /** Returns the first voter of the latest configuration, or -1 if this replica has none. */
+    /** Returns the first data replica of the latest configuration, or -1 if this replica has none. */
     int getPreferredLeaderNodeId();
 
     /** Returns the ID of the latest {@link Timeline}, which changes when the shard resumes without a verified majority. */

@@ -4,6 +4,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.Recipient;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogPosition;
@@ -100,7 +101,7 @@ final class ReplicaContext {
             // The first leader replaces this log, and the directory ID must not vouch for a shorter one.
             hardState = hardState.withVoteFloor(getVotePosition(), false);
         }
-        identity = new Identity(incarnation, hardState.directoryId(), false);
+        identity = new Identity(incarnation, hardState.directoryId(), false, options.arbiter());
         membership = new Membership(options.nodeId(), log, checkpoints, hardState.initialConfiguration());
         if (hasLogGap()) {
             adoptLoggedCommitPoint();
@@ -285,7 +286,7 @@ final class ReplicaContext {
             savedHardState = hardState;
             log.saveHardState(
                     hardState.encodeBytes(),
-                    () -> identity = new Identity(incarnation, registration.directoryId(), true));
+                    () -> identity = new Identity(incarnation, registration.directoryId(), true, options.arbiter()));
         } else if (hardState.verifiedPoint().index() > 0
                 && hardState.verifiedPoint().timeline().id()
                         != registry.timelines().getLast().id()) {
@@ -319,7 +320,7 @@ final class ReplicaContext {
      */
     boolean keepSuffixIfPossiblyCommitted(long fromIndex, Header leaderHeader) {
         long firstIndex = Math.max(fromIndex, log.getStartPosition().index() + 1);
-        if (firstIndex > log.getLastIndex()) {
+        if (firstIndex > log.getLastIndex() || options.arbiter()) {
             return true;
         }
         Timeline timeline = leaderHeader.commitPoint().timeline();
@@ -328,6 +329,7 @@ final class ReplicaContext {
         long storedCommitIndex =
                 Math.max(log.getCommitIndex(), log.getStartPosition().index());
         boolean hasMissedTimeline = timeline.needsAllVoters()
+                && leaderHeader.recipient() != Recipient.DEMOTED_REPLICA
                 && timeline.startIndex() > Math.max(commitIndex, storedCommitIndex)
                 && membership
                         .findConfigurationAt(commitIndex)
@@ -495,6 +497,7 @@ final class ReplicaContext {
     /** A replica whose log lacks its checkpoint's end could never make its rows consistent as leader. */
     boolean canStandForElection() {
         return electable
+                && !options.arbiter()
                 && !isRejoining()
                 && !isRebuilding()
                 && membership.allowsCandidacy()
@@ -541,7 +544,11 @@ final class ReplicaContext {
     }
 
     Header createHeader() {
-        return new Header(hardState.term(), identity, getCommitPoint());
+        return createHeader(Recipient.DATA_REPLICA);
+    }
+
+    Header createHeader(Recipient recipient) {
+        return new Header(hardState.term(), identity, getCommitPoint(), recipient);
     }
 
     /** Returns the highest point that this replica knows to be committed. */

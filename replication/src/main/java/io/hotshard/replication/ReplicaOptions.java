@@ -8,6 +8,7 @@ package io.hotshard.replication;
  *     the size of a checkpoint that it is sending to that follower
  * @param learnerBytesPerSecond the rate at which a leader sends to each learner, besides twice the log's own rate
  * @param storeDamaged whether opening the store discarded a damaged checkpoint
+ * @param arbiter whether the log and the checkpoints are those of an arbiter, which no data replica may ever open
  */
 public record ReplicaOptions(
         int nodeId,
@@ -16,7 +17,8 @@ public record ReplicaOptions(
         int electionTimeoutMs,
         long maxRetainedLogBytes,
         long learnerBytesPerSecond,
-        boolean storeDamaged) {
+        boolean storeDamaged,
+        boolean arbiter) {
     public static final int MAX_VOTER_COUNT = Configuration.MAX_VOTER_COUNT;
 
     public ReplicaOptions {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param verified whether the replica holds the committed entry that registers its process
  * @param directoryLost whether the replica started with an empty or damaged directory, and so does not vote
  * @param missingPosition the entry through which the checkpoint needs the log, if the log lacks it
- * @param followers the other voters and the learners; empty unless the replica leads
+ * @param followers the other members and the learners; empty unless the replica leads
  * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
  *     empty unless the replica is a candidate
  * @param conflictingNodeIds the nodes that have recently shown another committed history than this replica's
@@ -38,7 +38,9 @@ public record ReplicaStatus(
         REJOINING,
         FOLLOWER,
         CANDIDATE,
-        LEADER
+        LEADER,
+        /** See {@link Members}. */
+        ARBITER
     }
 
     /** The leader's view of a follower. */

@@ -3,8 +3,11 @@ package io.hotshard.replication;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
@@ -31,12 +34,16 @@ final class Replicator {
     /** How long a leader with a full disk retains checkpointed entries for a follower. It outlasts a short pause. */
     private static final long FULL_DISK_RETENTION_NS = 2 * PAUSE_NS;
 
-    /** An encoded append. All followers that need firstIndex next can share it. */
-    record AppendFrame(long firstIndex, long lastIndex, long sequence, byte[][] parts) {}
+    /** An arbiter that lacks more committed entries than this gets their last position, and so needs no read of them. */
+    private static final int MAX_ARBITER_READ_ENTRIES = 64;
+
+    /** An encoded append. All followers of one role that need firstIndex next can share it. */
+    record AppendFrame(long firstIndex, long lastIndex, long sequence, Recipient recipient, byte[][] parts) {}
 
     private final ReplicaContext context;
     private final Log log;
     private final int nodeId;
+    private final boolean arbiter;
     private final SendWindow window = new SendWindow();
     private final FrameSender frameSender;
     private final FollowerClock clock;
@@ -60,7 +67,9 @@ final class Replicator {
     /** The last frame that was created before this link, or before it learned of that incarnation. */
     private long adoptionSequence;
 
+    private boolean voter;
     private long nextIndex;
+    private long maxSendableIndex;
     private long pauseDeadlineNs = Long.MIN_VALUE;
     private long retentionDeadlineNs = Long.MIN_VALUE;
     private long nextTransferNs = Long.MIN_VALUE;
@@ -88,9 +97,10 @@ final class Replicator {
     private long lastResponseNs;
 
     /** voterIdentity comes from the follower's vote, and is Identity.UNKNOWN without one. */
-    Replicator(ReplicaContext context, int nodeId, long termStartIndex, Identity voterIdentity) {
+    Replicator(ReplicaContext context, int nodeId, boolean arbiter, long termStartIndex, Identity voterIdentity) {
         this.context = context;
         this.nodeId = nodeId;
+        this.arbiter = arbiter;
         clock = new FollowerClock(context.electionTimeoutNs, context.heartbeatIntervalNs);
         log = context.log;
         frameSender = new FrameSender(context, nodeId);
@@ -105,8 +115,9 @@ final class Replicator {
     }
 
     /** Returns a link to a node whose log is unknown. */
-    static Replicator createProbing(ReplicaContext context, int nodeId) {
-        Replicator replicator = new Replicator(context, nodeId, context.log.getLastIndex() + 1, Identity.UNKNOWN);
+    static Replicator createProbing(ReplicaContext context, int nodeId, boolean arbiter) {
+        Replicator replicator =
+                new Replicator(context, nodeId, arbiter, context.log.getLastIndex() + 1, Identity.UNKNOWN);
         replicator.startProbing(context.log.getLastIndex());
         return replicator;
     }
@@ -125,6 +136,31 @@ final class Replicator {
 
     Trust getTrust() {
         return context.membership.getConfiguration().evaluateTrust(nodeId, identity);
+    }
+
+    boolean isArbiter() {
+        return arbiter;
+    }
+
+    boolean isVoter() {
+        return voter;
+    }
+
+    void setVoter(boolean voter) {
+        this.voter = voter;
+    }
+
+    boolean isDemoted() {
+        return !voter && !isLearner();
+    }
+
+    /** Withholds the entries after index. */
+    void setMaxSendableIndex(long index) {
+        maxSendableIndex = index;
+    }
+
+    boolean hasSendableEntries() {
+        return nextIndex <= maxSendableIndex;
     }
 
     boolean isLearner() {
@@ -245,7 +281,8 @@ final class Replicator {
     /** Returns whether this follower counts toward a quorum, and needs only the newest entries. */
     boolean canAcknowledgePromptly() {
         return isVerified()
-                && !isLearner()
+                && voter
+                && !arbiter
                 && isCaughtUp()
                 && getSendableBytes() > 0
                 && nextIndex > log.getStartPosition().index();
@@ -362,7 +399,7 @@ final class Replicator {
 
     /** A restarted follower may have lost what it acknowledged. */
     private void adoptIncarnation(Identity newIdentity) {
-        if (!context.isWaived(nodeId) && !isLearner()) {
+        if (!context.isWaived(nodeId) && voter) {
             // The waiver covers only the processes that the operator's command has reached.
             context.endWaiver();
         }
@@ -400,10 +437,20 @@ final class Replicator {
             return;
         }
         if (context.getNowNs() >= nextTransferNs) {
-            checkpointSender = new CheckpointSender(context, frameSender, throttle, false, this::handleReadError);
+            startTransfer(false);
         } else {
             heartbeatDue = false;
         }
+    }
+
+    private void startTransfer(boolean optional) {
+        CheckpointTransfer.Source source =
+                arbiter ? new PositionSource(context) : context.checkpoints.openSource(this::handleReadError);
+        if (arbiter) {
+            // The cache then keeps the entries that follow the position.
+            nextIndex = source.getPosition().index() + 1;
+        }
+        checkpointSender = new CheckpointSender(context, frameSender, throttle, optional, source, this::createHeader);
     }
 
     void handleTransferRefusal(long transferId) {
@@ -424,7 +471,7 @@ final class Replicator {
                 && durableIndex < context.checkpoints.getCheckpointPosition().index()) {
             nextOptionalTransferNs = context.getNowNs() + PAUSE_NS;
             startProbing(nextIndex - 1);
-            checkpointSender = new CheckpointSender(context, frameSender, throttle, true, this::handleReadError);
+            startTransfer(true);
         }
     }
 
@@ -456,7 +503,7 @@ final class Replicator {
      */
     @Nullable
     AppendFrame sendEntries(@Nullable AppendFrame sharedFrame) {
-        if (probing || paused || nextIndex > log.getLastIndex() || window.isFull() || !throttle.allowsSending()) {
+        if (probing || paused || !hasSendableEntries() || window.isFull() || !throttle.allowsSending()) {
             return null;
         }
         if (nextIndex <= log.getStartPosition().index()) {
@@ -469,6 +516,8 @@ final class Replicator {
         }
         if (sharedFrame != null
                 && sharedFrame.firstIndex() == nextIndex
+                && sharedFrame.lastIndex() <= maxSendableIndex
+                && sharedFrame.recipient() == getRecipient()
                 && Frames.countBytes(sharedFrame.parts()) <= sendableBytes) {
             return sendFrame(sharedFrame);
         }
@@ -484,6 +533,11 @@ final class Replicator {
         if (reading || context.getNowNs() < nextReadNs) {
             return;
         }
+        if (arbiter && context.applier.getCommitIndex() - nextIndex > MAX_ARBITER_READ_ENTRIES) {
+            startProbing(nextIndex - 1);
+            startTransfer(false);
+            return;
+        }
         reading = true;
         log.readEntries(
                 nextIndex,
@@ -491,6 +545,7 @@ final class Replicator {
                 entries -> {
                     reading = false;
                     if (!probing
+                            && hasSendableEntries()
                             && !window.isFull()
                             && getSendableBytes() > 0
                             && !entries.isEmpty()
@@ -518,26 +573,43 @@ final class Replicator {
     }
 
     private AppendFrame createFrame(List<LogEntry> availableEntries) {
+        long maxEntryCount = Math.min(availableEntries.size(), maxSendableIndex - nextIndex + 1);
         int entryCount = 0;
-        for (long remainingBytes = getSendableBytes(); remainingBytes > 0 && entryCount < availableEntries.size(); ) {
+        for (long remainingBytes = getSendableBytes(); remainingBytes > 0 && entryCount < maxEntryCount; ) {
             remainingBytes -= MessageCodec.ENTRY_HEADER_BYTES
                     + availableEntries.get(entryCount++).payload().length;
         }
         List<LogEntry> entries = availableEntries.subList(0, entryCount);
-        Append append = createAppend(RaftLog.getPosition(log, nextIndex - 1), entries);
-        return new AppendFrame(nextIndex, entries.getLast().index(), append.sequence(), context.encodeFrame(append));
+        Append append =
+                createAppend(RaftLog.getPosition(log, nextIndex - 1), arbiter ? RaftLog.omitBatches(entries) : entries);
+        return new AppendFrame(
+                nextIndex,
+                entries.getLast().index(),
+                append.sequence(),
+                append.header().recipient(),
+                context.encodeFrame(append));
+    }
+
+    private Header createHeader() {
+        return context.createHeader(getRecipient());
+    }
+
+    private Recipient getRecipient() {
+        if (arbiter) {
+            return Recipient.ARBITER;
+        }
+        return isDemoted()
+                        && context.membership.getConfiguration().index()
+                                < context.getCommitPoint().timeline().startIndex()
+                ? Recipient.DEMOTED_REPLICA
+                : Recipient.DATA_REPLICA;
     }
 
     private Append createAppend(LogPosition previous, List<LogEntry> entries) {
         sentCommitIndex = context.applier.getCommitIndex();
         long confirmedTimeMs = context.confirmedTime.readRecentTimeMs(context.electionTimeoutNs);
         return new Append(
-                context.createHeader(),
-                context.allocateSequence(),
-                previous,
-                sentCommitIndex,
-                confirmedTimeMs,
-                entries);
+                createHeader(), context.allocateSequence(), previous, sentCommitIndex, confirmedTimeMs, entries);
     }
 
     private AppendFrame sendFrame(AppendFrame frame) {
@@ -598,7 +670,7 @@ final class Replicator {
         Append heartbeat = createAppend(previous, List.of());
         frameSender.sendMessage(heartbeat);
         if (paused && checkpointSender == null) {
-            context.sendMessage(nodeId, new PauseNotice(context.createHeader(), context.getExpiryFloor()));
+            context.sendMessage(nodeId, new PauseNotice(createHeader(), context.getExpiryFloor()));
         }
         heartbeatDue = false;
         sentSequence = heartbeat.sequence();

@@ -2,7 +2,7 @@ package io.hotshard.replication;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's links: one to each other member of the latest configuration, and one to each learner. */
 final class Replicators {
+    @FunctionalInterface
+    interface LinkFactory {
+        Replicator createLink(int nodeId, boolean isArbiter);
+    }
+
     private final ReplicaContext context;
     private final Predicate<Replicator> onReadError;
     private Replicator[] replicators = {};
@@ -35,24 +40,32 @@ final class Replicators {
         return null;
     }
 
-    /** Keeps or creates the links to the members and to targetNodeIds, and closes all others. */
-    void updateLinks(List<Integer> targetNodeIds, IntFunction<Replicator> factory) {
+    /** Keeps or creates the links to the members and to those of target, and closes all others. */
+    void updateLinks(@Nullable Members target, LinkFactory factory) {
+        Configuration configuration = context.membership.getConfiguration();
+        List<Integer> targetNodeIds = target == null ? List.of() : target.listNodeIds();
+        IntPredicate isArbiter =
+                nodeId -> configuration.isArbiter(nodeId) || (target != null && target.isArbiter(nodeId));
         List<Integer> nodeIds = Stream.concat(context.membership.getMemberNodeIds().stream(), targetNodeIds.stream())
                 .distinct()
                 .filter(nodeId -> nodeId != context.options.nodeId())
                 .toList();
-        Arrays.stream(replicators)
-                .filter(replicator -> !nodeIds.contains(replicator.getNodeId()))
-                .forEach(Replicator::close);
+        Replicator[] previousReplicators = replicators;
         replicators = nodeIds.stream()
                 .map(nodeId -> {
                     Replicator existing = findReplicator(nodeId);
-                    Replicator replicator = existing != null ? existing : factory.apply(nodeId);
+                    Replicator replicator = existing != null && existing.isArbiter() == isArbiter.test(nodeId)
+                            ? existing
+                            : factory.createLink(nodeId, isArbiter.test(nodeId));
+                    replicator.setVoter(configuration.isVoter(nodeId));
                     replicator.setLearner(!context.membership.isMember(nodeId));
                     replicator.setReadErrorHandler(onReadError);
                     return replicator;
                 })
                 .toArray(Replicator[]::new);
+        Arrays.stream(previousReplicators)
+                .filter(replicator -> findReplicator(replicator.getNodeId()) != replicator)
+                .forEach(Replicator::close);
     }
 
     List<Integer> listLearnerNodeIds() {
@@ -108,10 +121,33 @@ final class Replicators {
         }
     }
 
+    /** Returns whether the data voters can commit new entries without an arbiter. */
+    boolean hasQuorumWithoutArbiters() {
+        return hasQuorumWithout(replicator -> replicator.isArbiter() || !replicator.isCaughtUp());
+    }
+
     private boolean hasQuorumWithout(Predicate<Replicator> isExcluded) {
-        return computeQuorumValue(
+        return computeCommitValue(
                         1, replicator -> replicator.canReceiveEntries() && !isExcluded.test(replicator) ? 1 : 0)
                 == 1;
+    }
+
+    /** Returns the greatest value that a quorum and a majority of the data replicas have reached, as a commit requires. */
+    long computeCommitValue(long ownValue, ToLongFunction<Replicator> followerValue) {
+        long quorumValue = computeQuorumValue(ownValue, followerValue);
+        return context.membership.hasArbiter()
+                ? Math.min(quorumValue, computeDataMajorityValue(ownValue, followerValue))
+                : quorumValue;
+    }
+
+    /** Returns the greatest value that a majority of the data replicas have reached, verified or not. */
+    long computeDataMajorityValue(long ownValue, ToLongFunction<Replicator> followerValue) {
+        Quorum quorum = context.membership.getDataQuorum();
+        quorum.addValue(context.options.nodeId(), ownValue, Trust.VERIFIED);
+        for (Replicator replicator : replicators) {
+            quorum.addValue(replicator.getNodeId(), followerValue.applyAsLong(replicator), Trust.VERIFIED);
+        }
+        return quorum.takeResult();
     }
 
     /** Returns the greatest value that a quorum has reached, or Quorum.NO_VALUE. */

@@ -33,11 +33,11 @@ final class CodecFuzzTest {
     private static final CommitPoint COMMIT_POINT = new CommitPoint(new Timeline(7, 1), 3);
     private static final Registry REGISTRY =
             Registry.EMPTY.withRegistration(1, new Registration(0, 1, 3, 5)).withTimeline(COMMIT_POINT.timeline());
-    private static final Configuration CONFIGURATION =
-            new Configuration(6, 2, 1, List.of(0, 1, 3), List.of(0, 1, 2), REGISTRY);
+    private static final Configuration CONFIGURATION = new Configuration(
+            6, 2, 1, List.of(0, 1, 3), List.of(0, 1, 2), List.of(0, 1, 2), List.of(0, 1, 2), REGISTRY);
 
     static List<Message> createMessages() {
-        Header header = new Header(9, new Identity(1, 3, true), COMMIT_POINT);
+        Header header = new Header(9, new Identity(1, 3, true, false), COMMIT_POINT);
         LogPosition position = new LogPosition(8, 4);
         List<LogEntry> entries = List.of(
                 new LogEntry(8, 5, RaftLog.BATCH, new byte[3]),

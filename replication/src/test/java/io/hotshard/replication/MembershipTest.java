@@ -47,7 +47,8 @@ final class MembershipTest {
         cluster.waitUntilConverged();
         long index = leader.log.getLastIndex();
         assertEquals(
-                new MembershipStatus(List.of(0, 1, 3), List.of(), List.of(), index, true, 1, false),
+                new MembershipStatus(
+                        List.of(0, 1, 3), List.of(), List.of(0, 1, 3), List.of(), List.of(), index, true, 1, false),
                 learner.getMembership());
         leader.crashProcess();
         cluster.commitBatches(1);
@@ -59,7 +60,8 @@ final class MembershipTest {
         cluster.runForMs(2_000);
         assertEquals(List.of(), packets);
         assertEquals(
-                new MembershipStatus(List.of(), List.of(), List.of(), 0, false, -1, false), learner.getMembership());
+                new MembershipStatus(List.of(), List.of(), List.of(), List.of(), List.of(), 0, false, -1, false),
+                learner.getMembership());
     }
 
     @Test
@@ -96,7 +98,9 @@ final class MembershipTest {
         assertTrue(leader.requestChange(1, List.of(0, 1, 3)));
         cluster.runForMs(1_000);
         assertEquals(
-                new MembershipStatus(INITIAL_VOTERS, List.of(), List.of(3), 1, true, 0, false), leader.getMembership());
+                new MembershipStatus(
+                        INITIAL_VOTERS, List.of(), INITIAL_VOTERS, List.of(), List.of(3), 1, true, 0, false),
+                leader.getMembership());
         assertTrue(leader.requestChange(2, List.of(0, 1, 4)));
         assertEquals(List.of(4), leader.getMembership().learnerNodeIds());
         assertFalse(leader.requestChange(1, List.of(0, 1, 3)));

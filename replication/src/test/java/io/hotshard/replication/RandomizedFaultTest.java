@@ -299,6 +299,9 @@ final class RandomizedFaultTest {
         cluster.waitUntilConverged();
         cluster.nodes.stream()
                 .filter(node -> !cluster.findLeader().isMember(node))
+                // The joint entry can follow at once, and emptied learners could then be a majority.
+                .filter(node ->
+                        !cluster.findLeader().getMembership().learnerNodeIds().contains(node.nodeId))
                 .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
         cluster.nodes.forEach(node -> node.replica.setElectable(true));
     }

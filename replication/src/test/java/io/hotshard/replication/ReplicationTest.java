@@ -283,7 +283,7 @@ final class ReplicationTest {
 
     @Test
     void ignoresRequestsAndResponsesOfUnknownNode() {
-        Header header = new Header(9, new Identity(1, 3, true), CommitPoint.ORIGIN);
+        Header header = new Header(9, new Identity(1, 3, true, false), CommitPoint.ORIGIN);
         LogPosition position = new LogPosition(9, 1_000);
         List<Message> messages = List.of(
                 new Message.VoteRequest(header, false, position),
@@ -319,7 +319,7 @@ final class ReplicationTest {
 
     @Test
     void rejectsMalformedFrameWithoutChange() {
-        Header header = new Header(9, new Identity(1, 3, true), CommitPoint.ORIGIN);
+        Header header = new Header(9, new Identity(1, 3, true, false), CommitPoint.ORIGIN);
         LogPosition previous = RaftLog.getLastPosition(follower.log);
         List<LogEntry> entries = List.of(new LogEntry(9, previous.index() + 1, RaftLog.BATCH, new byte[3]));
         byte[] frame = MessageCodec.encodeFrame(7, new Append(header, 1, previous, 0, 0, entries));

@@ -70,7 +70,16 @@ final class TestCluster {
 
     /** Starts a node with the next ID, whose directory is empty. */
     TestNode addLearner() {
+        return addNode(false);
+    }
+
+    TestNode addArbiter() {
+        return addNode(true);
+    }
+
+    private TestNode addNode(boolean arbiter) {
         TestNode node = new TestNode(nodes.size(), this);
+        node.arbiter = arbiter;
         nodes.add(node);
         node.startProcess();
         return node;
@@ -79,6 +88,7 @@ final class TestCluster {
     /** Starts a second machine with the ID of node from backup. node moves to network 1, and keeps its process. */
     TestNode replaceMachine(TestNode node, TestNode.Backup backup) {
         TestNode successor = new TestNode(node.nodeId, this);
+        successor.arbiter = node.arbiter;
         node.networkId = 1;
         formerNodes.add(nodes.set(node.nodeId, successor));
         successor.restartFrom(backup);
@@ -104,7 +114,7 @@ final class TestCluster {
         return cluster;
     }
 
-    ReplicaOptions createOptions(int nodeId, boolean storeDamaged) {
+    ReplicaOptions createOptions(int nodeId, boolean storeDamaged, boolean arbiter) {
         return new ReplicaOptions(
                 nodeId,
                 7,
@@ -112,7 +122,8 @@ final class TestCluster {
                 ELECTION_TIMEOUT_MS,
                 maxRetainedLogBytes,
                 learnerBytesPerSecond,
-                storeDamaged);
+                storeDamaged,
+                arbiter);
     }
 
     TestNode getNode(int nodeId) {
@@ -289,13 +300,17 @@ final class TestCluster {
 
     /** Asks whichever node leads for the change, until it is committed. */
     void changeMembership(long version, List<Integer> voterNodeIds) {
+        changeMembership(version, Members.createWithoutArbiters(voterNodeIds));
+    }
+
+    void changeMembership(long version, Members members) {
         for (int count = 0; count < 1_000; count++) {
             TestNode leader = findLeader();
             if (leader != null && leader.getMembership().committedVersion() == version) {
                 return;
             }
             if (leader != null) {
-                leader.requestChange(version, voterNodeIds);
+                leader.requestChange(version, members);
             }
             runForMs(10);
         }

@@ -39,6 +39,9 @@ final class TestNode implements Clock {
 
     TestStore.Checkpoint durableCheckpoint = TestStore.Checkpoint.NONE;
     boolean storeDamaged;
+
+    /** The role of the next process. */
+    boolean arbiter;
     /** A frame reaches the machines of its receiver's node ID that are on the sender's network. */
     int networkId;
     /** Whether the last process stopped because it was superseded. */
@@ -115,11 +118,17 @@ final class TestNode implements Clock {
     boolean isMember(TestNode other) {
         MembershipStatus membership = getMembership();
         return membership.voterNodeIds().contains(other.nodeId)
-                || membership.outgoingVoterNodeIds().contains(other.nodeId);
+                || membership.outgoingVoterNodeIds().contains(other.nodeId)
+                || membership.dataNodeIds().contains(other.nodeId)
+                || membership.outgoingDataNodeIds().contains(other.nodeId);
     }
 
     boolean requestChange(long version, List<Integer> voterNodeIds) {
-        boolean accepted = replica.changeMembership(version, voterNodeIds);
+        return requestChange(version, Members.createWithoutArbiters(voterNodeIds));
+    }
+
+    boolean requestChange(long version, Members members) {
+        boolean accepted = replica.changeMembership(version, members);
         runInput(() -> {});
         return accepted;
     }
@@ -154,7 +163,7 @@ final class TestNode implements Clock {
         }
         store = new TestStore(this, disk);
         replica = new RaftReplica(
-                cluster.createOptions(nodeId, storeDamaged),
+                cluster.createOptions(nodeId, storeDamaged, arbiter),
                 log,
                 store,
                 store::getCheckpointEndPosition,

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.protocol.Frames;
+import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.Health;
@@ -149,6 +150,7 @@ final class HealthRoutes {
     private static List<ShardStatus> listDataReplicas(NodeStatus status) {
         return status.shards().stream()
                 .filter(shard -> shard.shardId() != DirectoryShard.SHARD_ID)
+                .filter(shard -> shard.replica().role() != ReplicaStatus.Role.ARBITER)
                 .toList();
     }
 }

@@ -12,6 +12,7 @@ import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.statistics.Latencies;
 import io.hotshard.engine.statistics.ReplyCounter;
+import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.http.ApiResponse;
@@ -138,6 +139,10 @@ final class Metrics {
                 "refusing_writes",
                 "1 if memory or disk space is exhausted",
                 shard -> shard.writeRefusal() != null ? 1 : 0);
+        addGauge(
+                "arbiter",
+                "1 if the replica only votes, in place of an unavailable one",
+                shard -> shard.replica().role() == ReplicaStatus.Role.ARBITER ? 1 : 0);
         addGauge("term", "The current election term", shard -> shard.replica().term());
         addGauge(
                 "commit_index",

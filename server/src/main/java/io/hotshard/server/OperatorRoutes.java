@@ -8,6 +8,7 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.json.RecordJson;
+import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.http.Access;
 import io.hotshard.server.http.ApiRequest;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -108,24 +110,31 @@ public final class OperatorRoutes {
         if (shard == null) {
             throw new InvalidArgumentException("shardId=" + shardId + " is not in the directory");
         }
-        return runCommand(request, "adopt voters", replica -> replica.adoptInitialVoters(shard.getDataNodeIds()));
+        List<Integer> nodeIds =
+                request.findParameter("nodeIds") == null ? shard.getDataNodeIds() : parseNodeIds(request);
+        if (nodeIds.size() > ReplicaOptions.MAX_VOTER_COUNT
+                || Set.copyOf(nodeIds).size() < nodeIds.size()) {
+            throw new InvalidArgumentException(
+                    "nodeIds=" + nodeIds + " must be at most " + ReplicaOptions.MAX_VOTER_COUNT + " distinct node IDs");
+        }
+        return runCommand(request, "adopt the voters " + nodeIds, replica -> replica.adoptInitialVoters(nodeIds));
     }
 
     private CompletionStage<ApiResponse> waiveVoters(ApiRequest request) {
-        List<Integer> nodeIds = parseWaivedNodeIds(request);
+        List<Integer> nodeIds = parseNodeIds(request);
         return runCommand(
                 request, "resume without the destroyed voters " + nodeIds, replica -> replica.waiveVoters(nodeIds));
     }
 
     private CompletionStage<ApiResponse> waiveWitnesses(ApiRequest request) {
-        List<Integer> nodeIds = parseWaivedNodeIds(request);
+        List<Integer> nodeIds = parseNodeIds(request);
         return runCommand(
                 request,
                 "resume without the destroyed witnesses " + nodeIds,
                 replica -> replica.waiveWitnesses(nodeIds));
     }
 
-    private static List<Integer> parseWaivedNodeIds(ApiRequest request) {
+    private static List<Integer> parseNodeIds(ApiRequest request) {
         String text = request.findParameter("nodeIds");
         if (text == null || !text.matches("[0-9]{1,9}(,[0-9]{1,9}){0,15}")) {
             throw new InvalidArgumentException("query parameter nodeIds must be 1 to 16 node IDs, separated by commas");

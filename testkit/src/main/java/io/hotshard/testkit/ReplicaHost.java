@@ -151,7 +151,7 @@ final class ReplicaHost {
     /** Opens the replica without delay, if the process runs and any agent of it wants the replica. */
     void openReplica() {
         if (driver == null && node.isRunning() && !cluster.getOptions().runsAgents()) {
-            node.getRuntime().addReplica(shardId);
+            node.getRuntime().addReplica(shardId, false);
         }
         changeStateNow(ReplicaLifecycle::startReplica);
     }

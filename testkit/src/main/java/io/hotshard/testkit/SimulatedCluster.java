@@ -35,6 +35,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedNode> replacedMachines = new ArrayList<>();
     private final Map<Integer, SimulatedShard> shardsById = new HashMap<>();
+    private final Map<Integer, CopyChecker> copyCheckersByShardId = new HashMap<>();
     private final Requests requests;
 
     private ClusterState latestState = ClusterState.EMPTY;
@@ -298,7 +299,16 @@ public final class SimulatedCluster implements AutoCloseable {
     private SimulatedShard updateShard(ShardRecord record) {
         SimulatedShard shard = shardsById.computeIfAbsent(record.shardId(), _ -> new SimulatedShard(record, nodes));
         shard.setRecord(record);
+        getCopyChecker(record.shardId()).observeRecord(record);
         return shard;
+    }
+
+    CopyChecker getCopyChecker(int shardId) {
+        return copyCheckersByShardId.computeIfAbsent(shardId, _ -> new CopyChecker());
+    }
+
+    boolean hasUsedArbiters() {
+        return copyCheckersByShardId.values().stream().anyMatch(CopyChecker::hasUsedArbiter);
     }
 
     SimulatedNetwork getNetwork() {

@@ -59,11 +59,13 @@ final class SimulatedOperator {
         destroyableNodeId = random.nextInt(cluster.getInitialState().getNodes().size() + 1);
     }
 
-    /** Draws delays so short that ordinary faults cause repairs. */
+    /** Draws delays so short that ordinary faults cause repairs, and most cause arbiters. */
     static ClusterOptions addControlPlane(ClusterOptions options, RandomGenerator random) {
         ControlOptions control =
                 new ControlOptions(100 << random.nextInt(2), random.nextLong(1500, 3000), 200, 1000, 1000, 1L << 30);
-        return options.withControlPlane(control, SPARE_NODE_COUNT, random.nextInt(1, MAX_ZONE_COUNT + 1));
+        int zoneCount = random.nextInt(1, MAX_ZONE_COUNT + 1);
+        long arbiterDelayMs = random.nextInt(8) == 0 ? Long.MAX_VALUE : Math.max(0, random.nextLong(-400, 400));
+        return options.withControlPlane(control.withArbiterDelayMs(arbiterDelayMs), SPARE_NODE_COUNT, zoneCount);
     }
 
     void scheduleNextAction() {

@@ -50,9 +50,15 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         this.host = host;
         this.node = host.getNode();
         this.random = host.splitRandom();
-        pollTimer = process.createPollTimer(
-                host.splitRandom(),
-                () -> detached ? Long.MAX_VALUE : getLifecycle().poll());
+        pollTimer = process.createPollTimer(host.splitRandom(), () -> detached ? Long.MAX_VALUE : pollReplica());
+    }
+
+    private long pollReplica() {
+        ShardReplica replica = getLifecycle().findReplica();
+        if (replica != null) {
+            cluster.getCopyChecker(host.getShardId()).checkReplica(host, replica);
+        }
+        return getLifecycle().poll();
     }
 
     ReplicaLifecycle getLifecycle() {

@@ -57,7 +57,7 @@ final class SimulatedShard {
     }
 
     private static List<ReplicaHost> listHosts(ShardRecord record, List<SimulatedNode> nodes) {
-        return record.replicas().getNodeIds().stream()
+        return record.replicas().listMemberNodeIds().stream()
                 .map(nodeId -> nodes.get(nodeId).getHost(record.shardId()))
                 .toList();
     }
@@ -89,6 +89,7 @@ final class SimulatedShard {
     boolean isHealthy() {
         List<ShardStatus> statuses = collectStatuses();
         return statuses.size() == hosts.size()
+                && record.replicas().listArbiterHostIds().isEmpty()
                 && statuses.stream().allMatch(status -> status.replica().verified())
                 && statuses.stream().anyMatch(SimulatedShard::leadsHealthyFollowers);
     }
@@ -224,7 +225,7 @@ final class SimulatedShard {
         return ReplicaSurvey.createSurvey(
                 record.shardId(),
                 ReplicaSurvey.findVoterSets(record.replicas(), statusFinder),
-                record.replicas().getNodeIds(),
+                record.replicas().listMemberNodeIds(),
                 statusFinder);
     }
 
@@ -234,9 +235,11 @@ final class SimulatedShard {
             case ABANDON_REPLICA -> host.abandonReplica();
             case CANCEL_FORCED_VERIFICATION -> host.deliverInput(ShardReplica::cancelForcedVerification);
             case FORCE_VERIFICATION -> host.deliverInput(ShardReplica::forceVerification);
-            case ADOPT_VOTERS -> host.deliverInput(replica -> replica.adoptInitialVoters(record.getDataNodeIds()));
-            case WAIVE_VOTERS -> host.deliverInput(replica -> replica.waiveVoters(step.waivedNodeIds()));
-            case WAIVE_WITNESSES -> host.deliverInput(replica -> replica.waiveWitnesses(step.waivedNodeIds()));
+            case ADOPT_VOTERS ->
+                host.deliverInput(replica -> replica.adoptInitialVoters(
+                        step.nodeIds().isEmpty() ? record.getDataNodeIds() : step.nodeIds()));
+            case WAIVE_VOTERS -> host.deliverInput(replica -> replica.waiveVoters(step.nodeIds()));
+            case WAIVE_WITNESSES -> host.deliverInput(replica -> replica.waiveWitnesses(step.nodeIds()));
         }
     }
 
@@ -351,6 +354,7 @@ final class SimulatedShard {
     private static boolean hasAppliedLog(@Nullable ShardStatus status, ReplicaStatus leader) {
         return status != null
                 && status.replica().term() == leader.term()
+                && status.replica().role() != Role.ARBITER
                 && status.replica().appliedIndex() == leader.lastIndex();
     }
 

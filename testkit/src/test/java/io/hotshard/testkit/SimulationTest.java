@@ -172,7 +172,7 @@ class SimulationTest {
         }
         System.out.printf(
                 "%s: %d seeds passed, with %d results, %d faults, %d early grants, %d restored loans,"
-                        + " %d backups, %d deploys, %d changed directories and %d relayed frames%n",
+                        + " %d backups, %d deploys, %d changed directories, %d with arbiters and %d relayed frames%n",
                 workloadName,
                 results.size(),
                 sumSummaries(results, Summary::resultCount),
@@ -182,6 +182,7 @@ class SimulationTest {
                 sumSummaries(results, Summary::backupCount),
                 sumSummaries(results, Summary::deployCount),
                 sumSummaries(results, summary -> summary.directoryVersion() > ClusterState.INITIAL_VERSION ? 1 : 0),
+                sumSummaries(results, summary -> summary.usedArbiters() ? 1 : 0),
                 sumSummaries(results, Summary::relayedCallFrameCount)
                         + sumSummaries(results, Summary::relayedLinkFrameCount));
     }

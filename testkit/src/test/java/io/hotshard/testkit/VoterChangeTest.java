@@ -11,6 +11,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.replication.Members;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,9 @@ final class VoterChangeTest {
         List<Integer> voterNodeIds = cluster.getDirectory().getReplicaNodeIds(0).reversed();
         cluster.waitUntilHealthy(TIMEOUT_MS);
         runCalls(500);
-        shard.findLeader().deliverInput(replica -> assertTrue(replica.changeMembership(1, voterNodeIds)));
+        shard.findLeader()
+                .deliverInput(replica ->
+                        assertTrue(replica.changeMembership(1, Members.createWithoutArbiters(voterNodeIds))));
         runCalls(1000);
         assertEquals(voterNodeIds.getFirst(), shard.findLeader().findStatus().nodeId());
 

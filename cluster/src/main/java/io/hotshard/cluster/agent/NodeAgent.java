@@ -33,6 +33,7 @@ import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.protocol.Directory;
+import io.hotshard.replication.Members;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -250,8 +251,10 @@ public final class NodeAgent {
             replica.setWitnesses(witnesses);
         }
         // A finished change is repeated too, since a restored shard can have lost it.
-        if (shard.replicas().version() > 0) {
-            replica.changeMembership(shard.replicas().version(), shard.getDataNodeIds());
+        if (shard.replicas().version() > 0 && !shard.getDataNodeIds().isEmpty()) {
+            replica.changeMembership(
+                    shard.replicas().version(),
+                    new Members(shard.replicas().listVoterNodeIds(), shard.getDataNodeIds()));
         }
         replica.orderMove(shard.outgoingMove());
     }

@@ -14,6 +14,7 @@ import io.hotshard.storage.files.BlockChecksum;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -29,10 +30,21 @@ import org.slf4j.LoggerFactory;
  * deletes a replica nor revives a deleted one. Methods block.
  */
 final class NodeFiles {
-    /** The node has a replica of shardId, or for a tombstone has none, as of version. */
-    record Marker(int shardId, long version, boolean tombstone) {
+    /** What a node has of a shard. A tombstone stands for nothing. */
+    enum MarkerKind {
+        REPLICA,
+        ARBITER,
+        TOMBSTONE
+    }
+
+    /** What the node has of shardId as of version. */
+    record Marker(int shardId, long version, MarkerKind kind) {
+        boolean isTombstone() {
+            return kind == MarkerKind.TOMBSTONE;
+        }
+
         String getFileName() {
-            return (tombstone ? "tombstone-" : "replica-") + shardId + "-" + version;
+            return kind.name().toLowerCase(Locale.ROOT) + "-" + shardId + "-" + version;
         }
     }
 
@@ -49,7 +61,8 @@ final class NodeFiles {
     private static final String POSITIONS_FILE_NAME = "shard-positions";
     private static final int POSITIONS_FORMAT_VERSION = 1;
     private static final String TEMPORARY_SUFFIX = ".tmp";
-    private static final Pattern MARKER_NAME = Pattern.compile("(tombstone|replica)-([0-9]{1,9})-([0-9]{1,18})");
+    private static final Pattern MARKER_NAME =
+            Pattern.compile("(tombstone|replica|arbiter)-([0-9]{1,9})-([0-9]{1,18})");
 
     private final FileSystem files;
     private final NodeHost host;
@@ -132,7 +145,7 @@ final class NodeFiles {
                 Marker marker = new Marker(
                         Integer.parseInt(matcher.group(2)),
                         Long.parseLong(matcher.group(3)),
-                        matcher.group(1).equals("tombstone"));
+                        MarkerKind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
                 markers.merge(
                         marker.shardId(),
                         marker,

@@ -16,7 +16,7 @@ public interface NodeHost {
     FileSystem getReplicaFiles(int shardId) throws IOException;
 
     /** Opens a replica from its files, and reopens it after failures until {@link #closeReplica}. */
-    void openReplica(int shardId);
+    void openReplica(int shardId, boolean isArbiter);
 
     /** Runs onClosed, on any thread, once nothing uses the files of the replica. */
     void closeReplica(int shardId, Runnable onClosed);

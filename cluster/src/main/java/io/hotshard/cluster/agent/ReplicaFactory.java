@@ -16,6 +16,7 @@ import java.util.List;
 /** Opens the replicas of one node: those of data shards with the application, and the directory's with its own. */
 public record ReplicaFactory(int nodeId, ClusterState initialState, Catalog catalog, ShardOptions options) {
     private static final int MAX_DIRECTORY_BUFFER_BYTES = 1024 * 1024;
+    private static final int MAX_ARBITER_BUFFER_BYTES = 128 * 1024;
 
     /** Blocks, and can run on any thread. state is the node's current one. */
     public ShardReplica openReplica(int shardId, ClusterState state, ShardEnvironment environment) throws IOException {
@@ -27,7 +28,7 @@ public record ReplicaFactory(int nodeId, ClusterState initialState, Catalog cata
                     shardId,
                     routes,
                     new Catalog(new DirectoryShard()),
-                    createDirectoryOptions(),
+                    createSmallOptions(MAX_DIRECTORY_BUFFER_BYTES),
                     environment.withDiskBudget(new DiskBudget()));
         }
         ShardReplica replica =
@@ -37,17 +38,28 @@ public record ReplicaFactory(int nodeId, ClusterState initialState, Catalog cata
         return replica;
     }
 
-    /** The directory is small, and it must accept writes when data shards have filled the memory or the disk. */
-    private ShardOptions createDirectoryOptions() {
+    /** Blocks, and can run on any thread. */
+    public ShardReplica openArbiter(int shardId, ShardEnvironment environment) throws IOException {
+        return ShardReplica.openArbiter(
+                nodeId,
+                shardId,
+                initialState.getDirectory(),
+                catalog,
+                createSmallOptions(MAX_ARBITER_BUFFER_BYTES),
+                environment.withDiskBudget(new DiskBudget()));
+    }
+
+    /** The directory and arbiters are small, and must accept writes when data shards have filled the memory or the disk. */
+    private ShardOptions createSmallOptions(int maxBufferBytes) {
         return new ShardOptions(
                 options.clusterCreationTimeMs(),
                 options.resultRetentionMs(),
                 Long.MAX_VALUE,
-                Math.min(options.resultMemoryBytes(), MAX_DIRECTORY_BUFFER_BYTES),
+                Math.min(options.resultMemoryBytes(), maxBufferBytes),
                 options.maxQueuedBytes(),
-                Math.min(options.minUsableDiskBytes(), MAX_DIRECTORY_BUFFER_BYTES),
-                Math.min(options.logSegmentBytes(), MAX_DIRECTORY_BUFFER_BYTES),
-                Math.min(options.minCheckpointIntervalBytes(), MAX_DIRECTORY_BUFFER_BYTES),
+                Math.min(options.minUsableDiskBytes(), maxBufferBytes),
+                Math.min(options.logSegmentBytes(), maxBufferBytes),
+                Math.min(options.minCheckpointIntervalBytes(), maxBufferBytes),
                 options.electionTimeoutMs(),
                 options.batchIntervalUs());
     }

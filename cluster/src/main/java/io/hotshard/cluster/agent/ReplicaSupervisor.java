@@ -4,6 +4,7 @@ import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeFiles.Marker;
+import io.hotshard.cluster.agent.NodeFiles.MarkerKind;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
@@ -16,8 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ final class ReplicaSupervisor {
     private final Set<Integer> busyShardIds = new HashSet<>();
     private final Map<Integer, RemovalChecker> removalCheckersByShardId = new HashMap<>();
     private ClusterState state = ClusterState.EMPTY;
-    private SortedSet<Integer> assignedShardIds = new TreeSet<>();
+    private final SortedMap<Integer, MarkerKind> assignedKindsByShardId = new TreeMap<>();
 
     /** Blocks, to read the markers. */
     ReplicaSupervisor(
@@ -62,7 +63,7 @@ final class ReplicaSupervisor {
 
     /** Finishes the deletions that a crash may have interrupted. */
     void resumeDeletions() {
-        markersByShardId.values().stream().filter(Marker::tombstone).forEach(this::deleteFiles);
+        markersByShardId.values().stream().filter(Marker::isTombstone).forEach(this::deleteFiles);
     }
 
     SortedSet<Integer> getOpenShardIds() {
@@ -72,17 +73,21 @@ final class ReplicaSupervisor {
     /** Returns the shards whose replicas have not been deleted. */
     List<Integer> getStoredShardIds() {
         return markersByShardId.values().stream()
-                .filter(marker -> !marker.tombstone())
+                .filter(marker -> !marker.isTombstone())
                 .map(Marker::shardId)
                 .toList();
     }
 
     void applyState(ClusterState newState) {
         state = newState;
-        assignedShardIds = state.getShardsOnNode(nodeId).stream()
-                .map(ShardRecord::shardId)
-                .collect(Collectors.toCollection(TreeSet::new));
-        removalCheckersByShardId.keySet().removeAll(assignedShardIds);
+        assignedKindsByShardId.clear();
+        for (ShardRecord shard : state.getShardsWithMember(nodeId)) {
+            boolean isArbiter = shard.replicas().listArbiterHostIds().contains(nodeId);
+            assignedKindsByShardId.put(shard.shardId(), isArbiter ? MarkerKind.ARBITER : MarkerKind.REPLICA);
+        }
+        removalCheckersByShardId
+                .keySet()
+                .removeIf(shardId -> assignedKindsByShardId.get(shardId) == MarkerKind.REPLICA);
         reconcileReplicas();
     }
 
@@ -104,7 +109,7 @@ final class ReplicaSupervisor {
 
     /** Also retries the steps that failed. */
     void reconcileReplicas() {
-        assignedShardIds.forEach(this::reconcileReplica);
+        assignedKindsByShardId.keySet().forEach(this::reconcileReplica);
         getStoredShardIds().forEach(this::reconcileReplica);
     }
 
@@ -114,18 +119,29 @@ final class ReplicaSupervisor {
         }
         Marker marker = markersByShardId.get(shardId);
         boolean stateIsNewer = marker == null || state.getVersion() > marker.version();
-        if (marker == null || marker.tombstone()) {
-            if (stateIsNewer && assignedShardIds.contains(shardId)) {
-                createReplica(state.getShard(shardId), marker);
+        if (marker == null || marker.isTombstone()) {
+            MarkerKind kind = assignedKindsByShardId.get(shardId);
+            if (stateIsNewer && kind != null) {
+                createReplica(state.getShard(shardId), kind, marker);
             }
             return;
         }
         if (openShardIds.add(shardId)) {
-            host.openReplica(shardId);
+            host.openReplica(shardId, marker.kind() == MarkerKind.ARBITER);
         }
-        if (stateIsNewer && !assignedShardIds.contains(shardId)) {
+        if (!stateIsNewer || isAssigned(marker)) {
+            return;
+        }
+        if (marker.kind() == MarkerKind.ARBITER) {
+            // It has no data, so it cannot be the last copy of another history.
+            deleteReplica(marker);
+        } else {
             deleteReplicaIfRemoved(marker);
         }
+    }
+
+    private boolean isAssigned(Marker marker) {
+        return assignedKindsByShardId.get(marker.shardId()) == marker.kind();
     }
 
     private void deleteReplicaIfRemoved(Marker marker) {
@@ -135,7 +151,7 @@ final class ReplicaSupervisor {
         Runnable deletion = () -> {
             if (marker.equals(markersByShardId.get(shardId))
                     && !busyShardIds.contains(shardId)
-                    && !assignedShardIds.contains(shardId)) {
+                    && !isAssigned(marker)) {
                 deleteReplica(marker);
             }
         };
@@ -147,8 +163,8 @@ final class ReplicaSupervisor {
                 .checkRemoval(nodeIds);
     }
 
-    private void createReplica(ShardRecord shard, @Nullable Marker tombstone) {
-        Marker marker = new Marker(shard.shardId(), state.getVersion(), false);
+    private void createReplica(ShardRecord shard, MarkerKind kind, @Nullable Marker tombstone) {
+        Marker marker = new Marker(shard.shardId(), state.getVersion(), kind);
         busyShardIds.add(shard.shardId());
         tasks.submitWork(
                 "create the replica of shardId=" + shard.shardId(),
@@ -171,7 +187,7 @@ final class ReplicaSupervisor {
 
     private void deleteReplica(Marker marker) {
         int shardId = marker.shardId();
-        Marker tombstone = new Marker(shardId, state.getVersion(), true);
+        Marker tombstone = new Marker(shardId, state.getVersion(), MarkerKind.TOMBSTONE);
         LOGGER.info(
                 "Deleting the replica of shardId={}, which directory version={} omits", shardId, state.getVersion());
         busyShardIds.add(shardId);

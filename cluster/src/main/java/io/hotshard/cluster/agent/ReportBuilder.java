@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,16 +153,11 @@ final class ReportBuilder {
                 status.nodeId(),
                 status.replica().term(),
                 status.replica().membership().committedVersion(),
-                Stream.concat(
-                                Stream.of(status.nodeId()),
-                                followers.stream()
-                                        .filter(FollowerStatus::reachable)
-                                        .map(FollowerStatus::nodeId))
-                        .toList(),
+                listReplicaNodeIds(status, FollowerStatus::reachable),
+                listReplicaNodeIds(status, ReportBuilder::isReady),
                 !rangeStatus.restoring()
-                        && followers.stream()
-                                .allMatch(
-                                        follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
+                        && !status.replica().membership().hasArbiter()
+                        && followers.stream().allMatch(ReportBuilder::isReady),
                 ranges,
                 refusal != null && refusal.isOrdered() ? refusal.range() : null,
                 Stream.concat(
@@ -172,6 +168,18 @@ final class ReportBuilder {
                         .filter(shardId -> isSpare(state.findShard(shardId)))
                         .toList(),
                 load);
+    }
+
+    /** Returns the leader's node, and those of the followers that meet condition. */
+    private static List<Integer> listReplicaNodeIds(ShardStatus leader, Predicate<FollowerStatus> condition) {
+        return Stream.concat(
+                        Stream.of(leader.nodeId()),
+                        leader.replica().followers().stream().filter(condition).map(FollowerStatus::nodeId))
+                .toList();
+    }
+
+    private static boolean isReady(FollowerStatus follower) {
+        return follower.reachable() && follower.verified() && follower.caughtUp();
     }
 
     private static boolean isSpare(@Nullable ShardRecord shard) {

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 
 /**
  * Replaces the replicas on lost and leaving nodes, and those of automatic isolations on {@link SaleNodes}. It also gives
- * the directory shard its full number of replicas.
+ * the directory shard its full number of replicas. Until a replica is replaced, an arbiter has its vote.
  */
 final class RepairPolicy implements Policy {
     /** A larger share of unresponsive nodes suggests a partition, which rebuilding would only make worse. */
@@ -30,15 +30,17 @@ final class RepairPolicy implements Policy {
 
     private final Stopwatches<ReplicaId> unreachableTimes = new Stopwatches<>();
     private final Stopwatches<Integer> changeTimes = new Stopwatches<>();
+    private final ArbiterPlanner arbiters = new ArbiterPlanner();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
-        unreachableTimes.removeKeys(replica -> !isVoter(plan.getState(), replica));
+        unreachableTimes.removeKeys(replica -> !isDataReplica(plan.getState(), replica));
+        arbiters.planChanges(view, plan);
         boolean outage = isOutage(view, plan.getState());
         for (ShardRecord shard : plan.getState().getShards()) {
-            List<Integer> lostNodeIds = findLostVoters(view, shard);
-            if (!outage && !lostNodeIds.isEmpty()) {
-                replaceVoter(view, plan, shard, lostNodeIds.getFirst(), _ -> true);
+            List<Integer> lostNodeIds = findLostReplicas(view, shard);
+            if ((!outage || isRepairedDuringOutage(shard)) && !lostNodeIds.isEmpty()) {
+                replaceReplica(view, plan, shard, lostNodeIds.getFirst(), _ -> true);
             }
         }
         Set<Integer> saleNodeIds = SaleNodes.selectNodeIds(plan.getState());
@@ -53,26 +55,35 @@ final class RepairPolicy implements Policy {
                             || (avoidsSales && saleNodeIds.contains(nodeId)))
                     .findFirst();
             if (phase != ReplicaSet.Phase.INITIAL && unsuitableNodeId.isPresent()) {
-                replaceVoter(view, plan, shard, unsuitableNodeId.get(), _ -> true);
+                replaceReplica(view, plan, shard, unsuitableNodeId.get(), _ -> true);
             } else if (changeMs >= view.getOptions().repairDelayMs()) {
-                replaceFullVoter(view, plan, shard);
+                replaceFullReplica(view, plan, shard);
             }
         }
         growDirectory(view, plan);
     }
 
     /** A learner's own copy can have used its space, so its replacement must have room even after such a copy. */
-    private static void replaceFullVoter(ClusterView view, Plan plan, ShardRecord shard) {
+    private void replaceFullReplica(ClusterView view, Plan plan, ShardRecord shard) {
         shard.getDataNodeIds().reversed().stream()
                 .filter(nodeId -> NodeSelector.isDiskFull(view, nodeId, shard))
                 .findFirst()
-                .ifPresent(nodeId -> replaceVoter(
+                .ifPresent(nodeId -> replaceReplica(
                         view,
                         plan,
                         shard,
                         nodeId,
                         node -> view.getReport(nodeId).usableDiskBytes() == 0
                                 || !NodeSelector.lacksDiskSpace(view, node, shard)));
+    }
+
+    /** These are too few to fill the remaining nodes. An unfinished copy must end before its shard can get an arbiter. */
+    private static boolean isRepairedDuringOutage(ShardRecord shard) {
+        return shard.isDirectory() || shard.isolation() != null || isCopyingData(shard);
+    }
+
+    private static boolean isCopyingData(ShardRecord shard) {
+        return !shard.replicas().leavingNodeIds().isEmpty();
     }
 
     /** Leaving nodes do not count, and neither do those whose replicas have all been rebuilt, however many there are. */
@@ -87,13 +98,13 @@ final class RepairPolicy implements Policy {
         return unresponsiveCount > Math.max(1, MAX_UNRESPONSIVE_FRACTION * hostNodeIds.size());
     }
 
-    private static boolean isVoter(ClusterState state, ReplicaId replica) {
+    private static boolean isDataReplica(ClusterState state, ReplicaId replica) {
         ShardRecord shard = state.findShard(replica.shardId());
         return shard != null && shard.getDataNodeIds().contains(replica.nodeId());
     }
 
     /** A replica is lost only if its leader agrees, so a fault of the control tree alone moves nothing. */
-    private List<Integer> findLostVoters(ClusterView view, ShardRecord shard) {
+    private List<Integer> findLostReplicas(ClusterView view, ShardRecord shard) {
         LeaderReport leader = view.findLeader(shard.shardId());
         long delayMs = view.getOptions().repairDelayMs();
         List<Integer> lostNodeIds = new ArrayList<>();
@@ -112,50 +123,66 @@ final class RepairPolicy implements Policy {
         return lostNodeIds;
     }
 
-    private static void replaceVoter(
+    private void replaceReplica(
             ClusterView view, Plan plan, ShardRecord shard, int oldNodeId, Predicate<NodeRecord> filter) {
         LeaderReport leader = view.findLeader(shard.shardId());
         if (leader == null || !canStartChange(view, plan.getState(), shard)) {
             return;
         }
-        List<Integer> voterNodeIds = new ArrayList<>(shard.getDataNodeIds());
-        voterNodeIds.removeIf(nodeId -> nodeId == oldNodeId);
+        List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
+        dataNodeIds.removeIf(nodeId -> nodeId == oldNodeId);
         if (shard.getDataNodeIds().getFirst() == oldNodeId) {
             // Preferring the present leader saves a transfer.
-            voterNodeIds.sort(Comparator.comparing(nodeId -> nodeId != leader.nodeId()));
+            dataNodeIds.sort(Comparator.comparing(nodeId -> nodeId != leader.nodeId()));
         }
         Optional<Integer> newNodeId = new NodeSelector(view, plan.getState())
-                .selectNode(shard, voterNodeIds, node -> node.nodeId() != oldNodeId && filter.test(node));
-        newNodeId.ifPresent(voterNodeIds::add);
+                .selectNode(shard, dataNodeIds, node -> node.nodeId() != oldNodeId && filter.test(node));
+        newNodeId.ifPresent(dataNodeIds::add);
         boolean directoryShrinks = shard.isDirectory()
                 && !plan.getState().getNode(oldNodeId).isActive()
-                && voterNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
+                && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
         if (newNodeId.isPresent() || directoryShrinks) {
-            plan.putShard(shard.withDataNodes(voterNodeIds));
+            plan.putShard(shard.withDataNodes(dataNodeIds));
+        } else if (shard.replicas().demotedNodeIds().contains(oldNodeId)) {
+            findArbiterWithRoom(view, plan.getState(), shard)
+                    .ifPresent(nodeId -> arbiters.vacateNode(view, plan, shard, oldNodeId, nodeId));
         }
+    }
+
+    /** In a small cluster, only the node of an arbiter can take the data. */
+    private static Optional<Integer> findArbiterWithRoom(ClusterView view, ClusterState state, ShardRecord shard) {
+        NodeSelector selector = new NodeSelector(view, state);
+        Set<Integer> excludedNodeIds = shard.isIsolatedAutomatically() ? SaleNodes.selectNodeIds(state) : Set.of();
+        return shard.replicas().arbiterNodeIds().stream()
+                .filter(nodeId ->
+                        (shard.dedicated() || !state.getNode(nodeId).reserved()) && !excludedNodeIds.contains(nodeId))
+                .filter(nodeId -> !NodeSelector.isDiskFull(view, nodeId, shard))
+                .filter(nodeId -> shard.isDirectory()
+                        || selector.hasMemory(
+                                nodeId, view.getLoad(shard.shardId()).rowBytes()))
+                .findFirst();
     }
 
     /** Redirecting a change in progress adds no load, and neither does a change of the small directory shard. */
     private static boolean canStartChange(ClusterView view, ClusterState state, ShardRecord shard) {
-        if (!shard.replicas().isStable() || shard.isDirectory()) {
+        if (isCopyingData(shard) || shard.isDirectory()) {
             return true;
         }
         long changeCount = state.getDataShards().stream()
-                .filter(other ->
-                        !other.replicas().leavingNodeIds().isEmpty() && view.findLeader(other.shardId()) != null)
+                .filter(other -> isCopyingData(other) && view.findLeader(other.shardId()) != null)
                 .count();
         return changeCount < MIN_CONCURRENT_REPAIRS + state.getNodes().size() / NODES_PER_ADDITIONAL_REPAIR;
     }
 
     private static void growDirectory(ClusterView view, Plan plan) {
         ShardRecord shard = plan.getState().getShard(DirectoryShard.SHARD_ID);
-        List<Integer> voterNodeIds = new ArrayList<>(shard.getDataNodeIds());
+        List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
         if (shard.replicas().isStable()
-                && voterNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
+                && dataNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
             new NodeSelector(view, plan.getState())
-                    .selectNode(shard, voterNodeIds, _ -> true)
-                    .ifPresent(voterNodeIds::add);
-            plan.putShard(shard.withDataNodes(voterNodeIds));
+                    .selectNode(shard, dataNodeIds, _ -> true)
+                    .ifPresent(dataNodeIds::add);
+            plan.putShard(shard.withDataNodes(dataNodeIds));
         }
     }
 

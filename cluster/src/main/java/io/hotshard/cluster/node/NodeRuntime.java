@@ -173,7 +173,7 @@ public final class NodeRuntime implements NodeHost {
     }
 
     /** Adds a stopped replica, to which the frames of shardId then go. The agent's thread. */
-    public ReplicaLifecycle addReplica(int shardId) {
+    public ReplicaLifecycle addReplica(int shardId, boolean isArbiter) {
         ReplicaDriver driver = platform.createReplicaDriver(shardId);
         ReplicaLifecycle replica = new ReplicaLifecycle(
                 shardId,
@@ -181,7 +181,7 @@ public final class NodeRuntime implements NodeHost {
                 platform.getClock(),
                 options.shardOptions().electionTimeoutMs(),
                 disk -> createEnvironment(shardId, disk),
-                environment -> loadReplica(shardId, environment));
+                environment -> loadReplica(shardId, isArbiter, environment));
         driver.attachReplica(replica);
         router.addReplica(replica);
         return replica;
@@ -198,8 +198,8 @@ public final class NodeRuntime implements NodeHost {
     }
 
     @Override
-    public void openReplica(int shardId) {
-        ReplicaLifecycle replica = addReplica(shardId);
+    public void openReplica(int shardId, boolean isArbiter) {
+        ReplicaLifecycle replica = addReplica(shardId, isArbiter);
         replica.getDriver().executeTask(replica::startReplica);
     }
 
@@ -257,10 +257,13 @@ public final class NodeRuntime implements NodeHost {
     }
 
     /** Blocks. */
-    private ShardReplica loadReplica(int shardId, ShardEnvironment environment) throws IOException {
-        ShardReplica replica = new ReplicaFactory(
-                        options.nodeId(), options.initialState(), catalog, options.shardOptions())
-                .openReplica(shardId, state, environment);
+    private ShardReplica loadReplica(int shardId, boolean isArbiter, ShardEnvironment environment) throws IOException {
+        ReplicaFactory factory =
+                new ReplicaFactory(options.nodeId(), options.initialState(), catalog, options.shardOptions());
+        if (isArbiter) {
+            return factory.openArbiter(shardId, environment);
+        }
+        ShardReplica replica = factory.openReplica(shardId, state, environment);
         if (shardId != DirectoryShard.SHARD_ID) {
             replica.joinMemoryBudget(rowBudget);
         }

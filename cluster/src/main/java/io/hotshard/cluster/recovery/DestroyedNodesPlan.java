@@ -2,8 +2,10 @@ package io.hotshard.cluster.recovery;
 
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.recovery.RecoveryStep.Action;
+import io.hotshard.replication.ReplicaStatus;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -13,10 +15,12 @@ import java.util.Set;
  */
 public final class DestroyedNodesPlan {
     private final ReplicaSurvey survey;
+    private final Set<Integer> runningNodeIds;
     private final List<Integer> missingNodeIds;
 
     public DestroyedNodesPlan(ReplicaSurvey survey, Set<Integer> runningNodeIds) {
         this.survey = survey;
+        this.runningNodeIds = runningNodeIds;
         this.missingNodeIds = listAwaitedNodeIds(survey).stream()
                 .filter(nodeId ->
                         !runningNodeIds.contains(nodeId) || (survey.leader() == null && survey.isExcluded(nodeId)))
@@ -28,12 +32,33 @@ public final class DestroyedNodesPlan {
         return missingNodeIds;
     }
 
-    /** Returns whether the voters that are not missing are a majority, and so have every commit. */
+    /** Returns whether the voters that are not missing are a majority, and the remaining replicas have every commit. */
     public boolean hasRemainingMajority() {
         List<Integer> remainingNodeIds = survey.listVoterNodeIds().stream()
                 .filter(nodeId -> !missingNodeIds.contains(nodeId))
                 .toList();
-        return ReplicaSurvey.isMajority(survey.voterSets(), remainingNodeIds);
+        return ReplicaSurvey.isMajority(survey.voterSets(), remainingNodeIds)
+                && (survey.leader() != null || survey.listArbiterNodeIds().isEmpty() || hasDataForArbiters());
+    }
+
+    /** An arbiter only proves which entries can be committed, so intact data replicas must have them. */
+    private boolean hasDataForArbiters() {
+        List<Integer> dataNodeIds = selectIntactNodeIds(survey.listDataNodeIds());
+        Optional<ReplicaStatus> arbiter = survey.findLatestLog(selectIntactNodeIds(survey.listArbiterNodeIds()));
+        return ReplicaSurvey.isMajority(survey.listDataSets(), dataNodeIds)
+                && (arbiter.isEmpty() || dataNodeIds.stream().anyMatch(nodeId -> canReachLog(nodeId, arbiter.get())));
+    }
+
+    /** A replica that is still loading can have any log. */
+    private boolean canReachLog(int nodeId, ReplicaStatus arbiter) {
+        ReplicaStatus status = survey.statusesByNodeId().get(nodeId);
+        return status == null || ReplicaSurvey.LOG_RECENCY.compare(status, arbiter) >= 0;
+    }
+
+    private List<Integer> selectIntactNodeIds(List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .filter(nodeId -> runningNodeIds.contains(nodeId) && !survey.isExcluded(nodeId))
+                .toList();
     }
 
     public boolean canResumeWithout(Collection<Integer> destroyedNodeIds) {

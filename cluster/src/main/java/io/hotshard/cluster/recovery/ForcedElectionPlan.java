@@ -3,18 +3,51 @@ package io.hotshard.cluster.recovery;
 import io.hotshard.cluster.recovery.RecoveryStep.Action;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.Survivor;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The steps of 'recover --accept-data-loss' for one shard without a leader. */
+/** The steps of 'recover --accept-data-loss' for one shard without a leader. The election is among the data replicas, demoted ones included. */
 public final class ForcedElectionPlan {
     private final ReplicaSurvey survey;
     private final List<Integer> unusableNodeIds;
 
-    public ForcedElectionPlan(ReplicaSurvey survey) {
-        this.survey = survey;
+    /** The voters of the election if the shard has arbiters, and otherwise empty. */
+    private final List<Integer> adoptedNodeIds;
+
+    public ForcedElectionPlan(ReplicaSurvey wholeSurvey) {
+        Map<Integer, ReplicaStatus> statusesByNodeId = new LinkedHashMap<>(wholeSurvey.statusesByNodeId());
+        statusesByNodeId.values().removeIf(status -> status.role() == ReplicaStatus.Role.ARBITER);
+        this.adoptedNodeIds = wholeSurvey.listArbiterNodeIds().isEmpty() ? List.of() : selectDataSet(wholeSurvey);
+        this.survey = new ReplicaSurvey(
+                wholeSurvey.shardId(),
+                adoptedNodeIds.isEmpty() ? wholeSurvey.voterSets() : List.of(adoptedNodeIds),
+                statusesByNodeId,
+                wholeSurvey.leader());
         this.unusableNodeIds = Survivor.selectUnusableNodeIds(survey.statusesByNodeId());
+    }
+
+    /** Of the halves of a joint change, prefers one with a running majority, and then the one with the most recent log. */
+    private static List<Integer> selectDataSet(ReplicaSurvey survey) {
+        return Collections.max(
+                survey.listDataSets(),
+                Comparator.<List<Integer>, Boolean>comparing(nodeIds -> ReplicaSurvey.isMajority(
+                                List.of(nodeIds), survey.statusesByNodeId().keySet()))
+                        .thenComparingLong(nodeIds -> survey.findLatestLog(nodeIds)
+                                .map(ReplicaStatus::lastTerm)
+                                .orElse(0L))
+                        .thenComparingLong(nodeIds -> survey.findLatestLog(nodeIds)
+                                .map(ReplicaStatus::lastIndex)
+                                .orElse(0L)));
+    }
+
+    /** Returns the sets of which the election needs a majority. */
+    public List<List<Integer>> getVoterSets() {
+        return survey.voterSets();
     }
 
     /** See {@link Survivor#selectUnusableNodeIds}. */
@@ -53,20 +86,23 @@ public final class ForcedElectionPlan {
         Stream<RecoveryStep> cancellations = survey.statusesByNodeId().keySet().stream()
                 .map(nodeId -> createStep(nodeId, Action.CANCEL_FORCED_VERIFICATION));
         Stream<RecoveryStep> verifications = selectForcedNodeIds().stream()
-                .map(nodeId ->
-                        createStep(nodeId, needsVoters(nodeId) ? Action.ADOPT_VOTERS : Action.FORCE_VERIFICATION));
+                .map(nodeId -> needsVoters(nodeId)
+                        ? new RecoveryStep(survey.shardId(), nodeId, Action.ADOPT_VOTERS, adoptedNodeIds)
+                        : createStep(nodeId, Action.FORCE_VERIFICATION));
         return Stream.concat(cancellations, verifications).toList();
     }
 
-    /** Returns whether nodeId must be able to stand among the directory's voters, and not among those of its log. */
+    /** Returns whether nodeId must be able to stand among other voters than those of its log. */
     private boolean needsVoters(int nodeId) {
         if (!hasUsableData()) {
             return true;
         }
         return Objects.requireNonNull(survey.statusesByNodeId().get(nodeId)).lastIndex() > 0
-                && survey.statusesByNodeId().values().stream()
-                        .filter(status -> status.membership().index() > 0)
-                        .noneMatch(status -> status.membership().listVoterSets().equals(survey.voterSets()));
+                && (!adoptedNodeIds.isEmpty()
+                        || survey.statusesByNodeId().values().stream()
+                                .filter(status -> status.membership().index() > 0)
+                                .noneMatch(status ->
+                                        status.membership().listVoterSets().equals(survey.voterSets())));
     }
 
     private Survivor createSurvivor(int nodeId, ReplicaStatus status) {

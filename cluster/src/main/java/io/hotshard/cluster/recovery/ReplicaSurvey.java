@@ -25,6 +25,9 @@ public record ReplicaSurvey(
         List<List<Integer>> voterSets,
         Map<Integer, ReplicaStatus> statusesByNodeId,
         @Nullable ShardStatus leader) {
+    static final Comparator<ReplicaStatus> LOG_RECENCY =
+            Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex);
+
     /** Surveys the voters and otherNodeIds. statusFinder returns the status of a node's replica if that is open. */
     public static ReplicaSurvey createSurvey(
             int shardId,
@@ -48,7 +51,7 @@ public record ReplicaSurvey(
     /** The directory has only the intended voters, and its cached copy can be stale, so the replicas are asked. */
     public static List<List<Integer>> findVoterSets(
             ReplicaSet replicaSet, IntFunction<Optional<ShardStatus>> statusFinder) {
-        return replicaSet.getNodeIds().stream()
+        return replicaSet.listMemberNodeIds().stream()
                 .flatMap(nodeId -> statusFinder.apply(nodeId).stream())
                 .map(status -> status.replica().membership())
                 .filter(membership -> !membership.voterNodeIds().isEmpty())
@@ -72,6 +75,34 @@ public record ReplicaSurvey(
                 && (status.directoryLost()
                         || statusesByNodeId.values().stream()
                                 .anyMatch(other -> other.outdatedNodeIds().contains(nodeId)));
+    }
+
+    /** Returns the data replicas that belong to each of voterSets. They differ from the voters only if there are arbiters. */
+    public List<List<Integer>> listDataSets() {
+        return statusesByNodeId.values().stream()
+                .map(ReplicaStatus::membership)
+                .filter(membership -> membership.listVoterSets().equals(voterSets))
+                .max(Comparator.comparingLong(MembershipStatus::index))
+                .map(MembershipStatus::listDataSets)
+                .orElse(voterSets);
+    }
+
+    List<Integer> listDataNodeIds() {
+        return listDataSets().stream().flatMap(List::stream).distinct().toList();
+    }
+
+    public List<Integer> listArbiterNodeIds() {
+        List<Integer> dataNodeIds = listDataNodeIds();
+        return listVoterNodeIds().stream()
+                .filter(nodeId -> !dataNodeIds.contains(nodeId))
+                .toList();
+    }
+
+    /** Returns the status with the most recent log among the open replicas on nodeIds. */
+    Optional<ReplicaStatus> findLatestLog(Collection<Integer> nodeIds) {
+        return nodeIds.stream()
+                .flatMap(nodeId -> Stream.ofNullable(statusesByNodeId.get(nodeId)))
+                .max(LOG_RECENCY);
     }
 
     boolean isVerified(int nodeId) {

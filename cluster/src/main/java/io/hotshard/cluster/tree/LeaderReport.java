@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param membershipVersion the version of the shard's last completed membership change
  * @param reachableNodeIds the replicas that answer the leader, itself included
- * @param healthy whether all replicas are verified and caught up, and no restore is unfinished
+ * @param readyNodeIds those of them that are verified and caught up
+ * @param healthy whether all replicas are ready, none is an arbiter, and no restore is unfinished
  * @param refusedMove the shard's outgoing move, if its destination has refused it
  * @param referencedSpareShardIds the spare shards with which the shard has an unfinished move, or which can hold its rows
  */
@@ -19,6 +20,7 @@ public record LeaderReport(
         long term,
         long membershipVersion,
         List<Integer> reachableNodeIds,
+        List<Integer> readyNodeIds,
         boolean healthy,
         List<ShardRange> ownedRanges,
         @Nullable ShardRange refusedMove,

@@ -108,7 +108,7 @@ final class PolicyModel {
     }
 
     private NodeReport createReport(int nodeId) {
-        List<ShardRecord> shards = state.getShardsOnNode(nodeId);
+        List<ShardRecord> shards = state.getShardsWithMember(nodeId);
         return new NodeReport(
                 nodeId,
                 nodeId,
@@ -139,13 +139,18 @@ final class PolicyModel {
                         + (shard.isGeneral() ? backgroundCallsPerSecond : 0),
                 hot ? hotPartition : null,
                 hotCallsPerSecond);
+        List<Integer> liveMemberIds = shard.replicas().listMemberNodeIds().stream()
+                .filter(id -> !deadNodeIds.contains(id))
+                .toList();
         return Optional.of(new LeaderReport(
                 shard.shardId(),
                 nodeId,
                 1,
                 completesChanges ? shard.replicas().version() : 0,
-                liveNodeIds,
-                liveNodeIds.size() == shard.getDataNodeIds().size(),
+                liveMemberIds,
+                liveMemberIds,
+                liveNodeIds.size() == shard.getDataNodeIds().size()
+                        && shard.replicas().arbiterNodeIds().isEmpty(),
                 ranges.getRangesOfShard(shard.shardId()),
                 refusesMoves ? shard.outgoingMove() : null,
                 List.of(),

@@ -40,8 +40,14 @@ class PolicyTest {
     @Test
     void doesNotRepairWhileAThirdOfTheNodesIsUnresponsive() {
         PolicyModel model = PolicyModel.createCluster(12, 12);
+        List<ShardRecord> initialShards = model.state.getDataShards();
         model.deadNodeIds.addAll(List.of(0, 3, 6, 9));
-        assertUnchanged(model);
+        model.runFor(600);
+        for (ShardRecord shard : initialShards) {
+            assertEquals(
+                    shard.getDataNodeIds(),
+                    model.state.getShard(shard.shardId()).getDataNodeIds());
+        }
     }
 
     @Test
@@ -53,7 +59,7 @@ class PolicyTest {
         assertEquals(
                 3,
                 model.state.getDataShards().stream()
-                        .filter(ShardRecord::hasOperation)
+                        .filter(shard -> !shard.replicas().leavingNodeIds().isEmpty())
                         .count());
 
         model.completesChanges = true;

@@ -66,6 +66,7 @@ final class ControlFuzzTest {
                 2,
                 3,
                 List.of(1, 2),
+                List.of(1),
                 true,
                 shard.ranges(),
                 new ShardRange(5, 7, 0),
@@ -176,7 +177,7 @@ final class ControlFuzzTest {
         }
 
         @Override
-        public void openReplica(int shardId) {}
+        public void openReplica(int shardId, boolean isArbiter) {}
 
         @Override
         public void closeReplica(int shardId, Runnable onClosed) {}

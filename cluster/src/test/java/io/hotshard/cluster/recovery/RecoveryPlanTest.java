@@ -99,7 +99,8 @@ final class RecoveryPlanTest {
     }
 
     private static ReplicaStatus createStatus(boolean verified, boolean directoryLost, long lastTerm, long lastIndex) {
-        MembershipStatus membership = new MembershipStatus(List.of(), List.of(), List.of(), 0, false, 0, false);
+        MembershipStatus membership =
+                new MembershipStatus(List.of(), List.of(), List.of(), List.of(), List.of(), 0, false, 0, false);
         Role role = directoryLost ? Role.REJOINING : Role.FOLLOWER;
         return new ReplicaStatus(
                 role,

@@ -3,6 +3,7 @@ package io.hotshard.engine.loan;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -15,12 +16,16 @@ final class EpochRequester {
 
     private final ShardLinks links;
     private final long hotRowCount;
+
+    /** One more failure then stops this shard, and each new leader of an owner would wait for it to answer a fence. */
+    private final BooleanSupplier hasArbiter;
     // These two describe the current interval.
     private final IntHashSet requestedShardIds = new IntHashSet();
     private long grantedRowCount;
     private long intervalEndNs;
 
-    EpochRequester(ShardLinks links, int hotRowsPerSecond) {
+    EpochRequester(ShardLinks links, int hotRowsPerSecond, BooleanSupplier hasArbiter) {
+        this.hasArbiter = hasArbiter;
         this.links = links;
         this.hotRowCount = hotRowsPerSecond * REQUEST_INTERVAL_NS / TimeUnit.SECONDS.toNanos(1);
     }
@@ -32,7 +37,7 @@ final class EpochRequester {
             requestedShardIds.clear();
         }
         grantedRowCount += rowCount;
-        if (grantedRowCount >= hotRowCount && requestedShardIds.add(link.getShardId())) {
+        if (grantedRowCount >= hotRowCount && !hasArbiter.getAsBoolean() && requestedShardIds.add(link.getShardId())) {
             // It shares a frame with the rows' return, and shows that this shard could answer a fence.
             links.sendAfterCommit(link, new LoanMessage.EpochRequest(), 0);
         }

@@ -62,7 +62,8 @@ public final class Loans {
             Ownership ownership,
             ShardLinks links,
             CommitPipeline pipeline,
-            ShardMetadata metadata) {
+            ShardMetadata metadata,
+            BooleanSupplier hasArbiter) {
         EffectWriter effects = pipeline.getEffects();
         BooleanSupplier canGrow = () -> context.writeLimits().getGrowthRefusal() == null;
         this.ownership = ownership;
@@ -70,7 +71,7 @@ public final class Loans {
         this.fences = new Fences(links, pipeline, metadata, context.writeLimits());
         this.epochs = new LendingEpochs(pipeline, metadata, ownership);
         this.lender = new Lender(links, ownership, effects, metadata, epochs, timestamps, context.writeLimits());
-        this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond());
+        this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond(), hasArbiter);
         this.incomingReturns =
                 new IncomingReturns(links, lender, fences, context.heap().openAccount(HeapPool.LINK_RECEIVES));
         BorrowedMemory memory = new BorrowedMemory(context.heap().openAccount(HeapPool.BORROWED_ROWS));

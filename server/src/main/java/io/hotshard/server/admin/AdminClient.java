@@ -195,7 +195,7 @@ public final class AdminClient {
             case WAIVE_VOTERS -> AdminPaths.WAIVE_VOTERS;
             case WAIVE_WITNESSES -> AdminPaths.WAIVE_WITNESSES;
         };
-        String nodeIds = step.waivedNodeIds().stream().map(String::valueOf).collect(Collectors.joining(","));
+        String nodeIds = step.nodeIds().stream().map(String::valueOf).collect(Collectors.joining(","));
         postCommand(
                 step.nodeId(), path + "?shardId=" + step.shardId() + (nodeIds.isEmpty() ? "" : "&nodeIds=" + nodeIds));
     }

@@ -145,9 +145,14 @@ public record ClusterStatus(
                     .toList();
         }
 
-        /** Returns whether the replicas that meet condition are a majority of the voters. */
+        /** Returns whether the replicas that meet condition are a majority of the voters or, with arbiters, of the data replicas. */
         public boolean hasMajority(Predicate<ReplicaSummary> condition) {
-            return ReplicaSurvey.isMajority(voterSets, selectNodeIds(condition));
+            List<Integer> arbiterNodeIds = selectNodeIds(ReplicaSummary::arbiter);
+            boolean hasArbiter = voterSets.stream().flatMap(List::stream).anyMatch(arbiterNodeIds::contains);
+            List<Integer> dataNodeIds = selectNodeIds(replica -> replica.demoted()
+                    || (!replica.arbiter()
+                            && voterSets.stream().anyMatch(voters -> voters.contains(replica.nodeId()))));
+            return ReplicaSurvey.isMajority(hasArbiter ? List.of(dataNodeIds) : voterSets, selectNodeIds(condition));
         }
     }
 
@@ -184,6 +189,8 @@ public record ClusterStatus(
     public record ReplicaSummary(
             int nodeId,
             ReplicaState state,
+            boolean arbiter,
+            boolean demoted,
             boolean verified,
             boolean caughtUp,
             @Nullable Long lagEntries,

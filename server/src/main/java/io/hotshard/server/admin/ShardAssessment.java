@@ -16,10 +16,12 @@ import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +37,11 @@ final class ShardAssessment {
     /** One set, or two during a joint change. Learners are in none. */
     private final List<List<Integer>> voterSets;
 
+    /** The same sets, with the demoted replicas in place of the arbiters. */
+    private final List<List<Integer>> dataSets;
+
+    private final Set<Integer> arbiterNodeIds = new HashSet<>();
+
     ShardAssessment(ShardRecord shard, Map<Integer, NodeStatus> reportsByNodeId) {
         this.shardId = shard.shardId();
         this.isBeingCreated = shard.replicas().phase() == ReplicaSet.Phase.INITIAL
@@ -42,16 +49,17 @@ final class ShardAssessment {
                 && shard.ranges().isEmpty();
         this.reportsByNodeId = reportsByNodeId;
         this.voterSets = ReplicaSurvey.findVoterSets(shard.replicas(), this::findReplicaReport);
+        ReplicaSurvey survey = ReplicaSurvey.createSurvey(
+                shardId, voterSets, shard.replicas().listMemberNodeIds(), this::findReplicaReport);
+        this.dataSets = survey.listDataSets();
+        arbiterNodeIds.addAll(shard.replicas().listArbiterHostIds());
+        arbiterNodeIds.addAll(survey.listArbiterNodeIds());
         List<Integer> replicaNodeIds = Stream.concat(
-                        shard.replicas().getNodeIds().stream(),
-                        voterSets.stream().flatMap(List::stream))
+                        shard.replicas().listMemberNodeIds().stream(),
+                        Stream.concat(dataSets.stream(), voterSets.stream()).flatMap(List::stream))
                 .distinct()
                 .toList();
-        this.leader = replicaNodeIds.stream()
-                .flatMap(nodeId -> findReplicaReport(nodeId).stream())
-                .filter(ShardStatus::serving)
-                .max(Comparator.comparingLong(status -> status.replica().term()))
-                .orElse(null);
+        this.leader = survey.leader();
         this.replicas = replicaNodeIds.stream().map(this::summarizeReplica).toList();
     }
 
@@ -160,7 +168,9 @@ final class ShardAssessment {
     private ShardSummary summarizeOutage() {
         List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
                 ? List.of()
-                : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
+                : selectNodeIds(replica -> !replica.hasOpenState()
+                        && isVoter(replica.nodeId())
+                        && !(replica.arbiter() && hasVerifiedVoterMajority()));
         String problem = describeConflict().orElseGet(() -> describeOutage(neededNodeIds) + describeRefusals());
         return new ShardSummary(
                 shardId, Health.UNAVAILABLE, null, 0, 0, 0, replicas, voterSets, neededNodeIds, problem);
@@ -200,6 +210,13 @@ final class ShardAssessment {
                 summary = summary.withProblem(Health.DEGRADED, describeDegradedReplica(replica));
             }
         }
+        List<Integer> demotedNodeIds = selectNodeIds(ReplicaSummary::demoted);
+        if (!demotedNodeIds.isEmpty()) {
+            summary = summary.withProblem(
+                    Health.DEGRADED,
+                    "arbiters on nodes " + selectNodeIds(replica -> replica.arbiter() && isVoter(replica.nodeId()))
+                            + " vote for nodes " + demotedNodeIds);
+        }
         List<Integer> borrowerShardIds = status.engine().earlyGrants().awaitedShardIds();
         if (!borrowerShardIds.isEmpty()) {
             summary = summary.withProblem(
@@ -220,7 +237,9 @@ final class ShardAssessment {
         List<Integer> lateNodeIds = selectNodeIds(replica -> hasLateClock(replica.nodeId(), wallTimeMs));
         List<Integer> timelyNodeIds =
                 selectNodeIds(replica -> replica.hasOpenState() && !lateNodeIds.contains(replica.nodeId()));
-        if (shardId != DirectoryShard.SHARD_ID && !lateNodeIds.isEmpty() && !isMajority(timelyNodeIds)) {
+        if (shardId != DirectoryShard.SHARD_ID
+                && !lateNodeIds.isEmpty()
+                && !ReplicaSurvey.isMajority(voterSets, timelyNodeIds)) {
             summary = summary.withProblem(
                     Health.WARNING,
                     "refuses writes: the clocks of nodes " + lateNodeIds + " are more than "
@@ -255,7 +274,17 @@ final class ShardAssessment {
                         + " up, move their data directories away, and start them empty");
     }
 
+    private boolean hasVerifiedVoterMajority() {
+        return ReplicaSurvey.isMajority(voterSets, selectNodeIds(ReplicaSummary::verified));
+    }
+
     private String describeOutage(List<Integer> neededNodeIds) {
+        if (hasVerifiedVoterMajority()
+                && !ReplicaSurvey.isMajority(dataSets, selectNodeIds(ReplicaSummary::hasOpenState))) {
+            return "unavailable until more of nodes "
+                    + selectNodeIds(replica -> !replica.hasOpenState() && !replica.arbiter())
+                    + " are back: a majority of its replicas must store each commit, and an arbiter stores no data";
+        }
         if (!neededNodeIds.isEmpty()) {
             return "unavailable until it has " + formatNodes(neededNodeIds) + " back"
                     + describeSufficientSubset(neededNodeIds)
@@ -374,9 +403,11 @@ final class ShardAssessment {
                 : leaderView.map(FollowerStatus::lagEntries).orElse(null);
         ReplicaStatus replica =
                 findReplicaReport(nodeId).map(ShardStatus::replica).orElse(null);
+        boolean isArbiter = arbiterNodeIds.contains(nodeId);
+        boolean isDemoted = !isVoter(nodeId) && dataSets.stream().anyMatch(nodeIds -> nodeIds.contains(nodeId));
         if (replica == null) {
             ReplicaState state = reportsByNodeId.containsKey(nodeId) ? ReplicaState.CLOSED : ReplicaState.UNREACHABLE;
-            return new ReplicaSummary(nodeId, state, false, false, lagEntries, 0, 0, 0);
+            return new ReplicaSummary(nodeId, state, isArbiter, isDemoted, false, false, lagEntries, 0, 0, 0);
         }
         boolean outdated = leader == null && isOutdated(nodeId);
         boolean caughtUp = isLeader
@@ -386,18 +417,25 @@ final class ShardAssessment {
         boolean verified = !outdated
                 && replica.verified()
                 && leaderView.map(FollowerStatus::verified).orElse(true);
-        ReplicaState state = outdated
-                ? ReplicaState.REJOINING
-                : ReplicaState.valueOf(replica.role().name());
+        ReplicaState state = outdated ? ReplicaState.REJOINING : getOpenState(replica);
         return new ReplicaSummary(
                 nodeId,
                 state,
+                isArbiter,
+                isDemoted,
                 verified,
                 caughtUp,
                 lagEntries,
                 replica.commitIndex(),
                 replica.lastTerm(),
                 replica.lastIndex());
+    }
+
+    private static ReplicaState getOpenState(ReplicaStatus replica) {
+        if (replica.role() == ReplicaStatus.Role.ARBITER) {
+            return replica.directoryLost() ? ReplicaState.REJOINING : ReplicaState.FOLLOWER;
+        }
+        return ReplicaState.valueOf(replica.role().name());
     }
 
     /** A replica cannot tell that its directory is an old copy, but a candidate with a later log can. */
@@ -416,8 +454,9 @@ final class ShardAssessment {
         return replicas.stream().filter(condition).map(ReplicaSummary::nodeId).toList();
     }
 
+    /** Returns whether nodeIds have both the votes and the copies that a commit needs. */
     private boolean isMajority(List<Integer> nodeIds) {
-        return ReplicaSurvey.isMajority(voterSets, nodeIds);
+        return ReplicaSurvey.isMajority(voterSets, nodeIds) && ReplicaSurvey.isMajority(dataSets, nodeIds);
     }
 
     private boolean isVoter(int nodeId) {

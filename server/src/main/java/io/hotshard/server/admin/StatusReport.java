@@ -154,6 +154,7 @@ public final class StatusReport {
 
     private static String formatReplica(ReplicaSummary replica) {
         return replica.nodeId() + " " + replica.state().name().toLowerCase(Locale.ROOT)
+                + (replica.arbiter() ? " arbiter" : "") + (replica.demoted() ? " demoted" : "")
                 + (replica.hasOpenState() && !replica.verified() ? " unverified" : "")
                 + (replica.lagEntries() != null && replica.lagEntries() > 0 ? " lag=" + replica.lagEntries() : "");
     }

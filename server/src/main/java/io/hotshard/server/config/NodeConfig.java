@@ -93,6 +93,7 @@ public record NodeConfig(
     public ControlOptions createControlOptions() {
         return new ControlOptions(
                 getSetting(Setting.CONTROL_POLL_INTERVAL_MS),
+                getSetting(Setting.ARBITER_DELAY_MS),
                 getSetting(Setting.REPAIR_DELAY_MS),
                 getSetting(Setting.BALANCE_DELAY_MS),
                 getSetting(Setting.HOT_CALLS_PER_SECOND),

@@ -32,6 +32,7 @@ public enum Setting {
     CHANGE_RETENTION_BYTES("changeRetentionBytes", 0, Long.MAX_VALUE, ChangeRetention.DEFAULT::maxNodeBytes),
     BATCH_INTERVAL_US("batchIntervalUs", 0, 8_000, fromShard(ShardOptions::batchIntervalUs)),
     CONTROL_POLL_INTERVAL_MS("controlPollIntervalMs", 50, 2_000, fromControl(ControlOptions::pollIntervalMs)),
+    ARBITER_DELAY_MS("arbiterDelayMs", 0, 1L << 40, fromControl(ControlOptions::arbiterDelayMs)),
     REPAIR_DELAY_MS("repairDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::repairDelayMs)),
     BALANCE_DELAY_MS("balanceDelayMs", 0, 1L << 40, fromControl(ControlOptions::balanceDelayMs)),
     HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),

@@ -284,7 +284,7 @@ public final class Node implements AutoCloseable {
             }
         }
         ClusterState state = getClusterState();
-        state.getShardsOnNode(config.nodeId()).stream()
+        state.getShardsWithMember(config.nodeId()).stream()
                 .map(ShardRecord::shardId)
                 .filter(shardId -> replicas.stream().noneMatch(replica -> replica.getShardId() == shardId))
                 .forEach(shardId -> closedShards.add(new ClosedShard(shardId, "being created")));
@@ -313,6 +313,9 @@ public final class Node implements AutoCloseable {
 
     /** Only a leader has followers. */
     private static boolean isHandoverPossible(ShardStatus shard) {
-        return shard.replica().followers().stream().anyMatch(follower -> follower.reachable() && follower.verified());
+        return shard.replica().followers().stream()
+                .anyMatch(follower -> follower.reachable()
+                        && follower.verified()
+                        && shard.replica().membership().dataNodeIds().contains(follower.nodeId()));
     }
 }

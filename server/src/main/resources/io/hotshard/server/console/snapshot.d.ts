@@ -36,6 +36,8 @@ export interface ShardCell {
 export interface ReplicaSummary {
   nodeId: number;
   state: string;
+  arbiter: boolean;
+  demoted: boolean;
   verified: boolean;
   caughtUp: boolean;
   lagEntries: number | null;

@@ -247,10 +247,10 @@ function createShardRow({ rowCount, term, replicas, problem }, cell, hasRates) {
 }
 
 /** @type {(replica: ReplicaSummary, leaderNodeId: number | null) => HTMLElement} */
-function createReplicaBadge({ nodeId, state, verified, caughtUp, lagEntries }, leaderNodeId) {
-  const badge = createElement("span", "", String(nodeId));
+function createReplicaBadge({ nodeId, state, arbiter, demoted, verified, caughtUp, lagEntries }, leaderNodeId) {
+  const badge = createElement("span", "", arbiter ? `${nodeId} arbiter` : String(nodeId));
   const lag = lagEntries === null ? "lag unknown" : `${formatCount(lagEntries)} entries behind`;
-  badge.title = `Node ${nodeId}: ${state.toLowerCase()}, ${lag}`;
+  badge.title = `Node ${nodeId}: ${state.toLowerCase()}${demoted ? ", demoted" : ""}, ${lag}`;
   if (nodeId === leaderNodeId) {
     badge.className = "leader";
   } else if (state === "UNREACHABLE") {

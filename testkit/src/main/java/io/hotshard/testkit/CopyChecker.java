@@ -1,0 +1,45 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Checks before each poll of a shard's replicas that no commit counts an arbiter as a copy, and that no arbiter leads. */
+final class CopyChecker {
+    /** A disk fault after an acknowledgement does not invalidate it, so these never decrease. */
+    private final Map<Integer, Long> maxDurableIndexesByNodeId = new HashMap<>();
+
+    /** The directory shard can grow and shrink. */
+    private int minReplicaCount = Integer.MAX_VALUE;
+
+    private boolean hadArbiter;
+
+    void observeRecord(ShardRecord record) {
+        minReplicaCount = Math.min(minReplicaCount, record.getDataNodeIds().size());
+        hadArbiter |= record.replicas().isStable()
+                && !record.replicas().arbiterNodeIds().isEmpty();
+    }
+
+    /** Returns whether an arbiter has ever become a voter. */
+    boolean hasUsedArbiter() {
+        return hadArbiter;
+    }
+
+    void checkReplica(ReplicaHost host, ShardReplica replica) {
+        if (!replica.isArbiter()) {
+            maxDurableIndexesByNodeId.merge(host.getNode().getNodeId(), replica.getDurableIndex(), Math::max);
+        } else if (replica.isServing()) {
+            throw new AssertionError(host + " leads, although it is an arbiter");
+        }
+        long index = replica.isArbiter() ? replica.getDurableIndex() : replica.getCommitIndex();
+        int copyCount = 0;
+        for (long durableIndex : maxDurableIndexesByNodeId.values()) {
+            copyCount += durableIndex >= index ? 1 : 0;
+        }
+        if ((replica.isArbiter() || replica.isServing()) && copyCount <= minReplicaCount / 2) {
+            throw new AssertionError(host + " counts index=" + index + ", which has only copyCount=" + copyCount
+                    + " of replicaCount=" + minReplicaCount);
+        }
+    }
+}
