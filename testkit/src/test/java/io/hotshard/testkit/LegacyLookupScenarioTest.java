@@ -32,7 +32,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A shard's part of the lookup of results from before an upgrade. The test stands in for the node's part. */
-final class LegacyLookupScenarioTest implements LegacyResults {
+final class LegacyLookupScenarioTest extends LegacyResults {
     private static final Result<Tally> LEGACY_RESULT = Result.ok(new Tally(TallyCluster.ENTRY_ID, 5, 1, 77));
     private static final Catalog DECLARED =
             new Catalog(TallyApplication.withHome(Entry::entryId), 1, FunctionMonitor.NONE);
@@ -43,10 +43,7 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     private RequestId requestId = cluster.createRequestId();
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();
 
-    @Override
-    public long getLastIdMs() {
-        return requestId.getTimestampMs();
-    }
+LegacyLookupScenarioTest() { setLastIdMs(requestId.getTimestampMs()); }
 
     @Override
     public boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
@@ -124,6 +121,7 @@ final class LegacyLookupScenarioTest implements LegacyResults {
     @Test
     void looksUpIdInTheFutureBeforeItRefusesIt() {
         requestId = RequestId.derive(getLastIdMs() + Scenario.HOUR_MS, "future");
+setLastIdMs(requestId.getTimestampMs());
         upgradeTo(DECLARED);
 
         assertEquals(ErrorCode.UNKNOWN_FUNCTION, fetchLegacyResult(5));

@@ -7,23 +7,32 @@ import java.util.function.Consumer;
 
 /**
  * Finds the results that a release without home records has stored. Their partitions and fingerprints depend on the code of
- * the version that executed them. The defaults describe a cluster that has none. Thread-safe. Applications do not implement it.
+ * the version that executed them. The defaults describe a cluster that has none. Thread-safe. Applications do not extend it.
  */
-public interface LegacyResults {
-    LegacyResults NONE = new LegacyResults() {};
+public class LegacyResults {
+    public static final LegacyResults NONE = new LegacyResults();
 
-    /** Returns the greatest request ID timestamp of such a result. */
-    default long getLastIdMs() {
-        return Long.MIN_VALUE;
+    private volatile long lastIdMs = Long.MIN_VALUE;
+
+    /**
+     * Returns the greatest request ID timestamp of such a result. Every call reads it. If it were virtual, the first call
+     * after the warm-up, which uses {@link #NONE}, would deoptimize the executor.
+     */
+    public final long getLastIdMs() {
+        return lastIdMs;
+    }
+
+    protected final void setLastIdMs(long timestampMs) {
+        lastIdMs = timestampMs;
     }
 
     /** Returns whether such a result can be in another partition than the first that a call of signature visits. */
-    default boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
+    public boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
         return false;
     }
 
     /** onReply runs once, on any thread, and receives the call's encoded reply, or no bytes if there is no such result. */
-    default void findResult(
+    public void findResult(
             Catalog catalog, int functionId, RequestId requestId, byte[] arguments, Consumer<byte[]> onReply) {
         onReply.accept(new byte[0]);
     }

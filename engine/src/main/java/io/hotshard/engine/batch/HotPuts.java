@@ -59,11 +59,9 @@ final class HotPuts {
 
     private Put claimSlot(int slot, long partitionHash, int tableId, long firstKey, long secondKey) {
         Put put = puts[slot];
-        if ((tags[slot] & 1) == 0
-                || put.partitionHash != partitionHash
-                || put.tableId != tableId
-                || put.firstKey != firstKey
-                || put.secondKey != secondKey) {
+        // One branch serves all parts of the key. Hashes collide so rarely that a branch for that would deoptimize the executor.
+long difference = (~tags[slot] & 1) | (put.partitionHash ^ partitionHash) | (put.tableId ^ tableId) | (put.firstKey ^ firstKey) | (put.secondKey ^ secondKey);
+if (difference != 0) {
             tags[slot] |= 1;
             put.partitionHash = partitionHash;
             put.tableId = tableId;

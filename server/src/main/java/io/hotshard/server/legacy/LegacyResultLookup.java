@@ -30,7 +30,7 @@ import java.util.function.Consumer;
  * that they name. No legacy version executes any more, so those results never change and the lookup excludes no other call.
  * Thread-safe.
  */
-public final class LegacyResultLookup implements LegacyResults, AutoCloseable {
+public final class LegacyResultLookup extends LegacyResults implements AutoCloseable {
     private static final int RETRY_DELAY_MS = 50;
     private static final long EXPIRY_CHECK_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
     private static final byte[] NO_REPLY = {};
@@ -50,7 +50,6 @@ public final class LegacyResultLookup implements LegacyResults, AutoCloseable {
             Thread.ofPlatform().name("legacy-lookup").daemon().factory());
 
     private volatile List<Entry> entries = List.of();
-    private volatile long lastIdMs = Long.MIN_VALUE;
     private volatile long nextExpiryCheckNs = System.nanoTime();
 
     public LegacyResultLookup(CatalogLoader loader, FunctionCaller caller) {
@@ -63,7 +62,7 @@ public final class LegacyResultLookup implements LegacyResults, AutoCloseable {
         entries = versions.stream()
                 .map(version -> new Entry(version, getJar(version)))
                 .toList();
-        lastIdMs = versions.stream().mapToLong(LegacyVersion::lastIdMs).max().orElse(Long.MIN_VALUE);
+        setLastIdMs(versions.stream().mapToLong(LegacyVersion::lastIdMs).max().orElse(Long.MIN_VALUE));
     }
 
     /** See {@link LegacyBounds}. Once all bounds are closed, it asks the shards only once a minute. */
@@ -78,10 +77,6 @@ public final class LegacyResultLookup implements LegacyResults, AutoCloseable {
                 versions, directory.getRangeMap().getRanges(), caller);
     }
 
-    @Override
-    public long getLastIdMs() {
-        return lastIdMs;
-    }
 
     @Override
     public boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
