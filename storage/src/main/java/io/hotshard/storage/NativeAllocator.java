@@ -79,7 +79,7 @@ public final class NativeAllocator {
         }
     }
 
-    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    public static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }

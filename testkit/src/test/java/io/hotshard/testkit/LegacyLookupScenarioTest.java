@@ -43,7 +43,9 @@ final class LegacyLookupScenarioTest extends LegacyResults {
     private RequestId requestId = cluster.createRequestId();
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();
 
-LegacyLookupScenarioTest() { setLastIdMs(requestId.getTimestampMs()); }
+    LegacyLookupScenarioTest() {
+        setLastIdMs(requestId.getTimestampMs());
+    }
 
     @Override
     public boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
@@ -121,7 +123,7 @@ LegacyLookupScenarioTest() { setLastIdMs(requestId.getTimestampMs()); }
     @Test
     void looksUpIdInTheFutureBeforeItRefusesIt() {
         requestId = RequestId.derive(getLastIdMs() + Scenario.HOUR_MS, "future");
-setLastIdMs(requestId.getTimestampMs());
+        setLastIdMs(requestId.getTimestampMs());
         upgradeTo(DECLARED);
 
         assertEquals(ErrorCode.UNKNOWN_FUNCTION, fetchLegacyResult(5));

@@ -59,9 +59,14 @@ final class HotPuts {
 
     private Put claimSlot(int slot, long partitionHash, int tableId, long firstKey, long secondKey) {
         Put put = puts[slot];
-        // One branch serves all parts of the key. Hashes collide so rarely that a branch for that would deoptimize the executor.
-long difference = (~tags[slot] & 1) | (put.partitionHash ^ partitionHash) | (put.tableId ^ tableId) | (put.firstKey ^ firstKey) | (put.secondKey ^ secondKey);
-if (difference != 0) {
+        // One branch serves all parts of the key. Hashes collide so rarely that a branch for that would deoptimize the
+        // executor.
+        long difference = (~tags[slot] & 1)
+                | (put.partitionHash ^ partitionHash)
+                | (put.tableId ^ tableId)
+                | (put.firstKey ^ firstKey)
+                | (put.secondKey ^ secondKey);
+        if (difference != 0) {
             tags[slot] |= 1;
             put.partitionHash = partitionHash;
             put.tableId = tableId;

@@ -77,7 +77,6 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
                 versions, directory.getRangeMap().getRanges(), caller);
     }
 
-
     @Override
     public boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
         List<Entry> currentEntries = entries;

@@ -49,5 +49,8 @@ public interface FileSystem {
 
     void syncDirectory() throws IOException;
 
+    /** Advises that a file will probably not be read soon, so that its cached pages can be reused. It need not exist. */
+    default void evictFromCache(String name) {}
+
     long getUsableBytes() throws IOException;
 }

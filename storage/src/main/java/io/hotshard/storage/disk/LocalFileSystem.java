@@ -79,6 +79,11 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     @Override
+    public void evictFromCache(String name) {
+        KernelPageCache.evictFile(directory.resolve(name).toString());
+    }
+
+    @Override
     public long getUsableBytes() {
         // One statvfs call; Files.getFileStore would also parse the mount table.
         return directory.toFile().getUsableSpace();

@@ -46,6 +46,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private LogIndex index;
     private byte @Nullable [] hardState;
     private long lastSequence;
+    private @Nullable String previousFileName;
     private long durableIndex;
     private long releasedIndex;
 
@@ -425,10 +426,27 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     private void queueNewSegment() {
+        evictPreviousSegment();
         SegmentFile file = spareFiles.takeFile();
         SegmentHeader header = index.addSegment(file, ++lastSequence);
         queuedWrites.add(files -> writer.startSegment(files, file, header));
         groupOpen = true;
+    }
+
+    /** Followers and the change feed still read the segment that is about to end, but rarely the one before it. */
+    private void evictPreviousSegment() {
+        String fileName = previousFileName;
+        previousFileName =
+                index.getSegments().isEmpty() ? null : getLastSegment().getFileName();
+        if (fileName != null) {
+            disk.submit(
+                    Disk.Queue.BACKGROUND,
+                    files -> {
+                        files.evictFromCache(fileName);
+                        return true;
+                    },
+                    _ -> {});
+        }
     }
 
     /** Writes a segment header that excludes the removed segments, and retains or reuses their files once it is durable. */

@@ -17,6 +17,7 @@ final class Generation {
     private final RecordArena arena;
     private final int arenaBytes;
     private final int maxRecordCount;
+    private int recordLimit;
     /** Pairs of logIndex and the value of usedBytes at the end of that batch, for the uncommitted batches. */
     private final LongArrayQueue batchEnds = new LongArrayQueue();
 
@@ -92,8 +93,13 @@ final class Generation {
         prefetchSink = NativeMemory.prefetchLines(arena.address() + usedBytes, byteCount);
     }
 
+    /** Until it is cleared, the generation holds only 50 to 100% of its records, as randomBits selects. */
+    void reduceCapacity(long randomBits) {
+        recordLimit = maxRecordCount - Math.floorMod(randomBits, maxRecordCount / 2);
+    }
+
     boolean hasCapacity(int resultLength) {
-        return recordCount < maxRecordCount && RecordArena.HEADER_BYTES + resultLength <= arenaBytes - usedBytes;
+        return recordCount < recordLimit && RecordArena.HEADER_BYTES + resultLength <= arenaBytes - usedBytes;
     }
 
     void add(
@@ -140,6 +146,7 @@ final class Generation {
 
     /** Empties this generation, whose records must all be committed, for reuse. */
     void clear() {
+        recordLimit = maxRecordCount;
         index.clear();
         recordCount = 0;
         usedBytes = 0;

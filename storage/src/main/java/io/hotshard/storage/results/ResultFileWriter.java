@@ -41,6 +41,9 @@ record ResultFileWriter(String fileName, RecordArena arena, int endOffset, long 
                     result.getLength());
         }
         encoder.finishWindow(files);
-        return encoder.finishFile(files, maxTimestampMs);
+        ResultFileDescriptor descriptor = encoder.finishFile(files, maxTimestampMs);
+        // Most retries arrive while the generation is still in memory.
+        files.evictFromCache(fileName);
+        return descriptor;
     }
 }

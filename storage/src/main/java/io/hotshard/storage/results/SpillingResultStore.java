@@ -381,6 +381,9 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         mutableGenerations.add(generation);
         if (fullGeneration != null) {
             sealGeneration(fullGeneration);
+        } else {
+            // A shard's replicas store the same results, and would otherwise all spill at the same times.
+            generation.reduceCapacity(hashSeed);
         }
         return generation;
     }

@@ -61,6 +61,24 @@ final class SpillingResultStoreTest {
     }
 
     @Test
+    void replicasSpillAfterDifferentResults() throws IOException {
+        MemoryFileSystem otherFiles = new MemoryFileSystem(2);
+        ManualDisk otherDisk = new ManualDisk(otherFiles);
+        try (SpillingResultStore other =
+                new SpillingResultStore(otherDisk, new FileAllocator(otherDisk, 0), MEMORY_BYTES, 500)) {
+            while (otherFiles.listFiles().isEmpty()) {
+                RequestId id = addCommittedResults(1).getFirst();
+                byte[] result = createResult(id);
+                other.add(PARTITION_HASH, id.highBits(), id.lowBits(), result, 0, result.length);
+                other.closeBatch(logIndex);
+                other.commitThrough(logIndex);
+                otherDisk.runUntilIdle();
+            }
+            assertEquals(List.of(), files.listFiles());
+        }
+    }
+
+    @Test
     void findsEveryResultWithinBudgetAndCompactly() {
         List<RequestId> ids = addCommittedResults(100_000);
 
