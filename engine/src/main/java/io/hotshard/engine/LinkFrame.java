@@ -16,10 +16,12 @@ import java.util.List;
  * @param heapBytes about the size of the decoded messages, and at least that of the frame
  */
 public record LinkFrame(LinkHeader header, List<LinkMessage> messages, int heapBytes) {
+    private static final int USUAL_MESSAGE_COUNT = 3;
+
     public static LinkFrame decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
         LinkHeader header = LinkHeader.decode(reader);
-        List<LinkMessage> messages = new ArrayList<>();
+        List<LinkMessage> messages = new ArrayList<>(USUAL_MESSAGE_COUNT);
         long heapBytes = frame.length;
         while (reader.hasRemaining()) {
             int type = reader.readByte();

@@ -24,8 +24,8 @@ final class ExecutorBenchmarkTest {
     }
 
     private static void assertEveryRoleCharged(CallMix mix, Path dataDirectory) throws IOException {
-        ExecutorBenchmark.Costs costs =
-                ExecutorBenchmark.measureCosts(mix, 4_000, dataDirectory, Runnable::run, Runnable::run);
+        ExecutorBenchmark.Costs costs = ExecutorBenchmark.measureCosts(
+                mix, 50 * mix.getKind().attemptsPerMs, dataDirectory, Runnable::run, Runnable::run);
         assertTrue(costs.leaderBytes() > 0 && costs.followerBytes() > 0 && costs.ownerBytes() > 0, costs::toString);
         assertTrue(costs.logBytes() > 0 && costs.ownerLogBytes() > 0, costs::toString);
     }

@@ -117,7 +117,7 @@ final class AccessPredictor {
 
     private void sampleLendableAccesses(ClientCall call, LendableAccesses accesses) {
         LoanPredictor predictor = getLoanPredictor(call);
-        if (accesses.hasSoleRemoteOwner()) {
+        if (accesses.hasRemoteRow()) {
             predictor.recordLoan(call.partitionHash, accesses.getKeys(), operands, catalog);
         } else if (!accesses.isEmpty()) {
             predictor.recordMiss();

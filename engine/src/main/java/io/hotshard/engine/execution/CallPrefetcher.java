@@ -2,6 +2,7 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.loan.RowWaiter;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
@@ -82,6 +83,9 @@ final class CallPrefetcher {
         for (int index = 0; index < callCount; index++) {
             if (waiters.getAwakenedCall(index) instanceof ClientCall call) {
                 queuePrefetches(call);
+                if (call.ownedPartitionHash != RowWaiter.NO_PARTITION) {
+                    rows.queuePrefetch(call.ownedPartitionHash);
+                }
             }
         }
         runPrefetches();

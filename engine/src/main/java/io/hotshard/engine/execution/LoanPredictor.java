@@ -70,12 +70,12 @@ final class LoanPredictor {
         }
     }
 
-    /** Follows a sampled execution whose rows are not all on one other shard. */
+    /** Follows a sampled execution whose lendable rows are all on this shard. */
     void recordMiss() {
         confidence = Math.max(0, confidence - 1);
     }
 
-    /** Follows a sampled execution whose keys are all on one other shard. */
+    /** Follows a sampled execution that has needed a row of another shard. */
     void recordLoan(long callHomeHash, RowKeys keys, Operands operands, Catalog catalog) {
         if (confidence == 0) {
             homeHash = callHomeHash;

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The messages that wait for one batch's commit, for all links, so that adding one touches only sequential memory. Each is
- * {@code urgency:1 rebuildCount:4 length:4 message}. A {@link LazyMessage} has length 0, and stays an object.
+ * {@code urgency:1 rebuildCount:4 length:4 message}. A {@link LazyMessage} has length 0, and stays an object. Reusable.
  */
 final class HeldMessages {
     enum Urgency {
@@ -20,15 +20,12 @@ final class HeldMessages {
         AWAITED
     }
 
+    private static final int MAX_SPARE_BYTES = 128 * 1024;
     private static final Urgency[] URGENCIES = Urgency.values();
 
     private final List<ShardLink> links = new ArrayList<>();
     private final ArrayDeque<LazyMessage> lazyMessages = new ArrayDeque<>(0);
-    private final ByteWriter bytes;
-
-    HeldMessages(int expectedBytes) {
-        bytes = new ByteWriter(expectedBytes);
-    }
+    private final ByteWriter bytes = new ByteWriter();
 
     int getLength() {
         return bytes.getLength();
@@ -47,7 +44,7 @@ final class HeldMessages {
         bytes.setInt(lengthOffset, bytes.getLength() - lengthOffset - Integer.BYTES);
     }
 
-    /** Adds each message to its stream, unless that was rebuilt meanwhile. Returns whether one was AWAITED. */
+    /** Moves each message to its stream, unless that was rebuilt meanwhile. Returns whether one was AWAITED. */
     boolean releaseMessages() {
         boolean isAwaited = false;
         ByteReader reader = new ByteReader(bytes.getArray(), 0, bytes.getLength());
@@ -69,6 +66,8 @@ final class HeldMessages {
                 isAwaited |= urgency == Urgency.AWAITED;
             }
         }
+        links.clear();
+        bytes.clearAndTrim(MAX_SPARE_BYTES);
         return isAwaited;
     }
 }

@@ -2,8 +2,11 @@ package io.hotshard.engine.link;
 
 import io.hotshard.engine.heap.HeapAccount;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the segments of one leader's incoming stream, drops duplicates and detects gaps. It also drops the segments for
@@ -15,7 +18,13 @@ final class ReceiveBuffer {
     private record BufferedSegment(List<LinkMessage> messages, int heapBytes) {}
 
     private final HeapAccount account;
-    private final NavigableMap<Long, BufferedSegment> segmentsBySequence = new TreeMap<>();
+
+    // The segment with nextSequence, if it is here.
+    private @Nullable List<LinkMessage> nextMessages;
+    private int nextHeapBytes;
+
+    /** The later segments by sequence, or null if there are none, as is usual. */
+    private @Nullable NavigableMap<Long, BufferedSegment> laterSegments;
 
     /** All messages of the lower segments have been applied. */
     private long nextSequence;
@@ -59,13 +68,10 @@ final class ReceiveBuffer {
             removeSegmentsBelow(nextSequence);
         }
         sentEndSequence = Math.max(sentEndSequence, header.sequence());
-        if (!messages.isEmpty()
-                && header.sequence() >= nextSequence
-                && !segmentsBySequence.containsKey(header.sequence())) {
+        if (!messages.isEmpty() && header.sequence() >= nextSequence && !containsSegment(header.sequence())) {
             sentEndSequence = Math.max(sentEndSequence, header.sequence() + 1);
             if (bufferedBytes + heapBytes <= SendWindow.UNCHARGED_BYTES || account.hasCapacity()) {
-                segmentsBySequence.put(header.sequence(), new BufferedSegment(messages, heapBytes));
-                addBufferedBytes(heapBytes);
+                storeSegment(header.sequence(), messages, heapBytes);
             } else {
                 droppedBytes += heapBytes;
             }
@@ -73,22 +79,22 @@ final class ReceiveBuffer {
     }
 
     boolean hasSegments() {
-        return !segmentsBySequence.isEmpty();
+        return nextMessages != null || laterSegments != null;
     }
 
     boolean hasNextSegment() {
-        return !segmentsBySequence.isEmpty() && segmentsBySequence.firstKey() <= nextSequence;
+        return nextMessages != null;
     }
 
     /** {@link #hasNextSegment} must be true. */
     LinkMessage getNextMessage() {
-        return getNextSegment().messages.get(appliedMessageCount);
+        return Objects.requireNonNull(nextMessages).get(appliedMessageCount);
     }
 
     void markMessageApplied() {
-        BufferedSegment segment = getNextSegment();
-        if (++appliedMessageCount == segment.messages.size()) {
-            unacknowledgedBytes += segment.heapBytes;
+
+        if (++appliedMessageCount == Objects.requireNonNull(nextMessages).size()) {
+            unacknowledgedBytes += nextHeapBytes;
             removeSegmentsBelow(++nextSequence);
         }
     }
@@ -146,21 +152,49 @@ final class ReceiveBuffer {
         requestedSequence = NO_REQUEST;
     }
 
-    private BufferedSegment getNextSegment() {
-        return segmentsBySequence.firstEntry().getValue();
+    private boolean containsSegment(long sequence) {
+        return sequence == nextSequence
+                ? hasNextSegment()
+                : laterSegments != null && laterSegments.containsKey(sequence);
     }
 
-    private void removeSegmentsBelow(long endSequence) {
-        while (!segmentsBySequence.isEmpty() && segmentsBySequence.firstKey() < endSequence) {
-            addBufferedBytes(-segmentsBySequence.pollFirstEntry().getValue().heapBytes);
+    private void storeSegment(long sequence, List<LinkMessage> messages, int heapBytes) {
+        addBufferedBytes(heapBytes);
+        if (sequence <= nextSequence) {
+            nextMessages = messages;
+            nextHeapBytes = heapBytes;
+            return;
         }
+        if (laterSegments == null) {
+            laterSegments = new TreeMap<>();
+        }
+        laterSegments.put(sequence, new BufferedSegment(messages, heapBytes));
+    }
+
+    /** endSequence exceeds the sequence of nextMessages, and its segment replaces those. */
+    private void removeSegmentsBelow(long endSequence) {
+        addBufferedBytes(-nextHeapBytes);
+        nextMessages = null;
+        nextHeapBytes = 0;
         appliedMessageCount = 0;
+        while (laterSegments != null && laterSegments.firstKey() <= endSequence) {
+            Map.Entry<Long, BufferedSegment> entry = laterSegments.pollFirstEntry();
+            laterSegments = laterSegments.isEmpty() ? null : laterSegments;
+            if (entry.getKey() == endSequence) {
+                nextMessages = entry.getValue().messages;
+                nextHeapBytes = entry.getValue().heapBytes;
+            } else {
+                addBufferedBytes(-entry.getValue().heapBytes);
+            }
+        }
     }
 
     private void addBufferedBytes(long deltaBytes) {
         long previousChargedBytes = getChargedBytes();
         bufferedBytes += deltaBytes;
-        account.addBytes(getChargedBytes() - previousChargedBytes);
+        if (getChargedBytes() != previousChargedBytes) {
+            account.addBytes(getChargedBytes() - previousChargedBytes);
+        }
     }
 
     private long getChargedBytes() {
@@ -168,6 +202,8 @@ final class ReceiveBuffer {
     }
 
     private long countMissingSegments() {
-        return (segmentsBySequence.isEmpty() ? sentEndSequence : segmentsBySequence.firstKey()) - nextSequence;
+        return hasNextSegment()
+                ? 0
+                : (laterSegments == null ? sentEndSequence : laterSegments.firstKey()) - nextSequence;
     }
 }

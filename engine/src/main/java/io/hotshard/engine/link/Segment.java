@@ -1,58 +1,60 @@
 package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The messages of one outgoing frame.
- *
- * @param copiedBytes the encoding of all but the lazy messages
- * @param maxBytes at least the length of the whole encoding
- */
-record Segment(byte[] copiedBytes, List<Insertion> insertions, int maxBytes) {
-    static final Segment EMPTY = new Segment(new byte[0], List.of(), 0);
-
+/** The messages of one outgoing frame. */
+final class Segment {
     /** A lazy message that belongs at offset in copiedBytes. */
     record Insertion(int offset, LazyMessage message) {}
 
-    /** Reusable. */
-    static final class Builder {
-        /** A leader can have hundreds of links, so each keeps only a small buffer. */
-        private static final int MAX_IDLE_CAPACITY_BYTES = 32 * 1024;
+    static final Segment EMPTY = new Segment(new byte[0], null, 0);
 
-        ByteWriter copiedBytes = new ByteWriter();
-        private final List<Insertion> insertions = new ArrayList<>();
-        private int lazyBytes;
+    /** At least the length of the whole encoding. */
+    final int maxBytes;
 
-        int getMaxBytes() {
-            return copiedBytes.getLength() + lazyBytes;
-        }
+    /** The length of copiedBytes, which has left the processor's cache when the segment is acknowledged. */
+    final int copiedByteCount;
 
-        void addLazyMessage(LazyMessage message) {
-            insertions.add(new Insertion(copiedBytes.getLength(), message));
-            lazyBytes += LazyMessage.MAX_HEADER_BYTES + message.getContentBytes();
-        }
+    /** The successor in a {@link SendBuffer}. */
+    @Nullable
+    Segment next;
 
-        /** Returns the messages so far, and clears this builder. */
-        Segment takeSegment() {
-            Segment segment = new Segment(copiedBytes.toByteArray(), List.copyOf(insertions), getMaxBytes());
-            if (copiedBytes.getArray().length > MAX_IDLE_CAPACITY_BYTES) {
-                copiedBytes = new ByteWriter();
-            }
-            copiedBytes.clear();
-            insertions.clear();
-            lazyBytes = 0;
-            return segment;
-        }
+    /** The encoding of all but the lazy messages. */
+    private final byte[] copiedBytes;
+
+    private final @Nullable List<Insertion> insertions;
+
+    Segment(byte[] copiedBytes, @Nullable List<Insertion> insertions, int maxBytes) {
+        this.copiedBytes = copiedBytes;
+        this.copiedByteCount = copiedBytes.length;
+        this.insertions = insertions;
+        this.maxBytes = maxBytes;
+    }
+
+    static Segment encodeMessage(LinkMessage message) {
+        ByteWriter writer = new ByteWriter();
+        message.encode(writer);
+        return new Segment(writer.toByteArray(), null, writer.getLength());
     }
 
     /** Returns the bytes of header, followed by the messages. */
     byte[] encodeFrame(ByteWriter header) {
+        if (insertions != null) {
+            return encodeFrameWithInsertions(header, insertions);
+        }
+        byte[] frame = Arrays.copyOf(header.getArray(), header.getLength() + copiedByteCount);
+        System.arraycopy(copiedBytes, 0, frame, header.getLength(), copiedByteCount);
+        return frame;
+    }
+
+    private byte[] encodeFrameWithInsertions(ByteWriter header, List<Insertion> lazyMessages) {
         ByteWriter frame = new ByteWriter(header.getLength() + maxBytes);
         frame.writeBytes(header.getArray(), 0, header.getLength());
         int offset = 0;
-        for (Insertion insertion : insertions) {
+        for (Insertion insertion : lazyMessages) {
             frame.writeBytes(copiedBytes, offset, insertion.offset - offset);
             insertion.message.encode(frame);
             offset = insertion.offset;

@@ -1,34 +1,30 @@
 package io.hotshard.engine.link;
 
-import io.hotshard.engine.heap.HeapAccount;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The segments of a link's outgoing stream that the other leader has not acknowledged. */
 final class SendBuffer {
-    @FunctionalInterface
-    interface Transmitter {
-        /** Returns false if the network refuses the segment. */
-        boolean transmitSegment(long sequence, Segment segment);
-    }
 
-    final SendWindow window;
+    private final ShardLink link;
+    private final SendWindow window;
+    private final FlowControl flowControl;
 
-    private final Transmitter transmitter;
-    private final BooleanSupplier tryAdmitSegment;
-    private final HeapAccount copyAccount;
-    private final List<Segment> segments = new ArrayList<>();
-    private final RetransmissionDelay retransmissionDelay = new RetransmissionDelay();
+    /** Null until the first gap. */
+    private @Nullable RetransmissionDelay retransmissionDelay;
+
+    private @Nullable Segment firstSegment;
+    private @Nullable Segment firstUnsentSegment;
+    private @Nullable Segment lastSegment;
     private long firstSequence;
     private long firstUnsentSequence;
+    private long endSequence;
 
-    SendBuffer(Transmitter transmitter, BooleanSupplier tryAdmitSegment, FlowControl flowControl) {
-        this.window = new SendWindow(flowControl.windowAccount);
-        this.tryAdmitSegment = tryAdmitSegment;
-        this.copyAccount = flowControl.copyAccount;
-        this.transmitter = transmitter;
+    SendBuffer(ShardLink link, SendWindow window, FlowControl flowControl) {
+        this.link = link;
+        this.window = window;
+        this.flowControl = flowControl;
     }
 
     long getFirstSequence() {
@@ -41,7 +37,7 @@ final class SendBuffer {
 
     /** Returns the sequence that the next segment will get. */
     long getEndSequence() {
-        return firstSequence + segments.size();
+        return endSequence;
     }
 
     boolean hasUnsentSegments() {
@@ -49,40 +45,55 @@ final class SendBuffer {
     }
 
     long prefetchState() {
-        return segments.isEmpty() ? 0 : segments.getFirst().maxBytes();
+        return firstSegment == null ? 0 : firstSegment.maxBytes;
     }
 
     /** Takes over the charge for the segment's copied bytes. */
     void addSegment(Segment segment) {
-        segments.add(segment);
+        if (lastSegment == null) {
+            firstSegment = segment;
+        } else {
+            lastSegment.next = segment;
+        }
+        lastSegment = segment;
+        if (firstUnsentSequence == endSequence++) {
+            firstUnsentSegment = segment;
+        }
     }
 
     /** Stops at the first segment that flow control or the network refuses. Returns whether it transmitted any. */
     boolean transmitUnsentSegments() {
         long startSequence = firstUnsentSequence;
-        while (hasUnsentSegments() && window.isOpen()) {
-            int segmentBytes = getSegment(firstUnsentSequence).maxBytes();
-            if ((window.needsCharge(segmentBytes) && !tryAdmitSegment.getAsBoolean())
-                    || !transmitSegment(firstUnsentSequence)) {
+        for (Segment segment = firstUnsentSegment; segment != null && window.isOpen(); segment = segment.next) {
+            if ((window.needsCharge(segment.maxBytes) && !flowControl.tryAdmitSegment(link))
+                    || !link.transmitSegment(firstUnsentSequence, segment)) {
                 break;
             }
-            window.addBytes(segmentBytes);
+            window.addBytes(segment.maxBytes);
             firstUnsentSequence++;
+            firstUnsentSegment = segment.next;
         }
         return firstUnsentSequence > startSequence;
     }
 
-    /** Repeats the segments that header requests, if they are sent and unacknowledged, and unlikely to be in transit. */
+    /** Follows {@link #acknowledgeSegments}. Repeats the sent segments that header requests, unless they may be in transit. */
     void retransmitSegments(StreamHeader header, long nowNs) {
-        retransmissionDelay.recordAcknowledgement(firstSequence, nowNs);
-        long sequence = Math.max(header.acknowledgedSequence(), firstSequence);
-        long endSequence = Math.min(header.acknowledgedSequence() + header.missingCount(), firstUnsentSequence);
-        if (sequence >= endSequence) {
+        if (retransmissionDelay != null) {
+            retransmissionDelay.recordAcknowledgement(firstSequence, nowNs);
+        }
+        long gapEndSequence = Math.min(header.acknowledgedSequence() + header.missingCount(), firstUnsentSequence);
+        if (firstSegment == null || firstSequence >= gapEndSequence) {
             return;
+        }
+        if (retransmissionDelay == null) {
+            retransmissionDelay = new RetransmissionDelay();
         }
         if (!header.hasDroppedSegments()
                 && !retransmissionDelay.tryAdmitRepetition(
-                        sequence, endSequence, countBytes(sequence, endSequence), nowNs)) {
+                        firstSequence,
+                        gapEndSequence,
+                        countBytes(firstSegment, gapEndSequence - firstSequence),
+                        nowNs)) {
             return;
         }
         if (window.isExpired()) {
@@ -90,47 +101,53 @@ final class SendBuffer {
             markAllUnsent();
             return;
         }
-        while (sequence < endSequence && transmitSegment(sequence)) {
-            sequence++;
+        Segment segment = firstSegment;
+        for (long sequence = firstSequence;
+                segment != null && sequence < gapEndSequence && link.transmitSegment(sequence, segment);
+                sequence++) {
+            segment = segment.next;
         }
     }
 
     void markAllUnsent() {
         firstUnsentSequence = firstSequence;
+        firstUnsentSegment = firstSegment;
         window.removeAllBytes();
     }
 
-    /** Drops the segments below endSequence. Returns false if that leaves the oldest sent segment unacknowledged. */
-    boolean acknowledgeSegments(long endSequence) {
-        int segmentCount = Math.clamp(endSequence - firstSequence, 0, segments.size());
-        for (int index = 0; index < segmentCount; index++) {
-            copyAccount.addBytes(-segments.get(index).copiedBytes().length);
-            if (firstSequence + index < firstUnsentSequence) {
-                window.removeBytes(segments.get(index).maxBytes());
+    /** Drops the segments below acknowledgedSequence. Returns false if that leaves the oldest sent segment unacknowledged. */
+    boolean acknowledgeSegments(long acknowledgedSequence) {
+        long startSequence = firstSequence;
+        for (Segment segment = firstSegment;
+                segment != null && firstSequence < acknowledgedSequence;
+                segment = firstSegment) {
+            flowControl.copyAccount.addBytes(-segment.copiedByteCount);
+            if (firstSequence++ < firstUnsentSequence) {
+                window.removeBytes(segment.maxBytes);
             }
+            firstSegment = segment.next;
+            // A dead segment in the old generation would otherwise keep all its successors alive.
+            segment.next = null;
         }
-        segments.subList(0, segmentCount).clear();
-        firstSequence += segmentCount;
-        firstUnsentSequence = Math.max(firstUnsentSequence, firstSequence);
-        return segmentCount > 0 || firstSequence == firstUnsentSequence;
+        if (firstSegment == null) {
+            lastSegment = null;
+        }
+        if (firstUnsentSequence < firstSequence) {
+            firstUnsentSequence = firstSequence;
+            firstUnsentSegment = firstSegment;
+        }
+        return firstSequence > startSequence || firstSequence == firstUnsentSequence;
     }
 
     /** Their numbers are not reused, since a segment from before the first contact can still reach any leader. */
     void discardSegments() {
-        acknowledgeSegments(firstSequence + segments.size());
+        acknowledgeSegments(endSequence);
     }
 
-    private long countBytes(long startSequence, long endSequence) {
-        return LongStream.range(startSequence, endSequence)
-                .map(sequence -> getSegment(sequence).maxBytes())
+    private static long countBytes(Segment firstSegment, long segmentCount) {
+        return Stream.iterate(firstSegment, segment -> Objects.requireNonNull(segment.next))
+                .limit(segmentCount)
+                .mapToLong(segment -> segment.maxBytes)
                 .sum();
-    }
-
-    private boolean transmitSegment(long sequence) {
-        return transmitter.transmitSegment(sequence, getSegment(sequence));
-    }
-
-    private Segment getSegment(long sequence) {
-        return segments.get((int) (sequence - firstSequence));
     }
 }

@@ -3,6 +3,7 @@ package io.hotshard.engine.link;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.history.PeerHistory;
+import io.hotshard.engine.link.OpenSegments.OpenSegment;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.List;
@@ -27,7 +28,8 @@ public final class ShardLink {
     private final int shardId;
     private final PeerHistory history;
     private final FlowControl flowControl;
-    private final Segment.Builder openSegment = new Segment.Builder();
+    private final OpenSegment openSegment;
+    private final SendWindow window;
     private final SendBuffer outgoing;
     private final RetransmissionTimer timer;
     private ReceiveBuffer incoming;
@@ -61,7 +63,9 @@ public final class ShardLink {
         this.shardId = shardId;
         this.history = history;
         this.flowControl = links.getFlowControl();
-        this.outgoing = new SendBuffer(this::transmitSegment, () -> flowControl.tryAdmitSegment(this), flowControl);
+        this.openSegment = links.openSegments.createSegment();
+        this.window = new SendWindow(flowControl.windowAccount);
+        this.outgoing = new SendBuffer(this, window, flowControl);
         this.incoming = new ReceiveBuffer(flowControl.receiveAccount);
         this.timer = new RetransmissionTimer(links.getTimeouts());
         this.leaderNodeId =
@@ -97,9 +101,7 @@ public final class ShardLink {
     }
 
     private void encodeMessage(LinkMessage message) {
-        int offset = openSegment.copiedBytes.getLength();
-        message.encode(openSegment.copiedBytes);
-        flowControl.copyAccount.addBytes(openSegment.copiedBytes.getLength() - offset);
+        flowControl.copyAccount.addBytes(openSegment.addMessage(message));
     }
 
     /** Precedes each message, so that a stream has each lineage once, and an idle link sends nothing. */
@@ -127,7 +129,8 @@ public final class ShardLink {
     public long prefetchState() {
         return outgoing.prefetchState()
                 + history.prefetchState()
-                + openSegment.copiedBytes.getArray().length
+                + openSegment.getMaxBytes()
+                + (window.isOpen() ? 1 : 0)
                 + (incoming.hasNextSegment() ? 1 : 0);
     }
 
@@ -135,7 +138,7 @@ public final class ShardLink {
     void appendMessage(byte[] message, int offset, int length) {
         links.activateLink(this);
         announceLineage();
-        openSegment.copiedBytes.writeBytes(message, offset, length);
+        openSegment.addBytes(message, offset, length);
         flowControl.copyAccount.addBytes(length);
         flushIfFull();
     }
@@ -249,7 +252,7 @@ public final class ShardLink {
             outgoing.markAllUnsent();
             return LinkWait.NONE;
         }
-        outgoing.window.checkExpiry(nowNs);
+        window.checkExpiry(nowNs);
         incoming.dropUndeliverableSegments();
         suspendIfDropped();
         if (openSegment.getMaxBytes() > 0) {
@@ -260,7 +263,7 @@ public final class ShardLink {
             scheduleFlush();
         }
         LinkWait wait = incoming.hasGap() ? LinkWait.URGENT : user.getWait(this);
-        if (outgoing.window.awaitsAcknowledgement()) {
+        if (window.awaitsAcknowledgement()) {
             wait = wait.combineWith(LinkWait.BACKGROUND);
         }
         if (wait != LinkWait.NONE && term == StreamHeader.UNKNOWN_TERM) {
@@ -283,9 +286,8 @@ public final class ShardLink {
     }
 
     void broadcastMessage(LinkMessage message) {
-        Segment.Builder builder = new Segment.Builder();
-        message.encode(builder.copiedBytes);
-        sendToReplicas(encodeFrame(StreamHeader.NONE, false, builder.takeSegment()));
+
+        sendToReplicas(encodeFrame(StreamHeader.NONE, false, Segment.encodeMessage(message)));
     }
 
     void probeReplicas() {
@@ -326,7 +328,8 @@ public final class ShardLink {
         links.getReplicaNodeIds(shardId).forEach(nodeId -> links.getNetwork().sendFrame(nodeId, frame));
     }
 
-    private boolean transmitSegment(long sequence, Segment segment) {
+    /** Returns false if the network refuses the segment. */
+    boolean transmitSegment(long sequence, Segment segment) {
         return leaderNodeId != Frames.NO_NODE
                 && links.canExchangeFrames()
                 && !history.hasConflict()

@@ -42,6 +42,7 @@ public final class ShardLinks {
     private static final long MAX_DEFERRED_POLL_INTERVAL_NS = 100_000_000;
 
     private static final int MIN_POLLS_PER_DEFERRAL = 8;
+    private static final int MAX_SPARE_HELD_BUFFER_COUNT = 2;
 
     /**
      * A frame and its answer cost a small machine about 10 us, whatever their size. So a leader with a backlog waits this
@@ -56,6 +57,8 @@ public final class ShardLinks {
     final ByteWriter headerScratch = new ByteWriter();
 
     final ShardLineage lineage;
+
+    final OpenSegments openSegments = new OpenSegments();
 
     private final int localShardId;
     private final long localTerm;
@@ -79,7 +82,8 @@ public final class ShardLinks {
     private boolean isDelivering;
 
     private @Nullable Runnable flushListener;
-    private HeldMessages heldMessages = new HeldMessages(0);
+    private HeldMessages heldMessages = new HeldMessages();
+    private final ArrayDeque<HeldMessages> spareHeldMessages = new ArrayDeque<>();
     private long heldBatchNumber = -1;
 
     /** The links that only hold or await a deferred message. A large cluster has hundreds, so they are polled rarely. */
@@ -379,8 +383,7 @@ public final class ShardLinks {
     private void holdMessage(ShardLink link, LinkMessage message, Urgency urgency) {
         if (heldBatchNumber != pipeline.getOpenBatchNumber()) {
             heldBatchNumber = pipeline.getOpenBatchNumber();
-            HeldMessages messages =
-                    new HeldMessages(Math.min(heldMessages.getLength() * 5 / 4, ShardLink.FULL_SEGMENT_BYTES));
+            HeldMessages messages = spareHeldMessages.isEmpty() ? new HeldMessages() : spareHeldMessages.pop();
             heldMessages = messages;
             pipeline.runAfterCommit(() -> releaseMessages(messages));
         }
@@ -393,6 +396,9 @@ public final class ShardLinks {
         flowControl.copyAccount.addBytes(-messages.getLength());
         if (messages.releaseMessages()) {
             flushPromptly();
+        }
+        if (spareHeldMessages.size() < MAX_SPARE_HELD_BUFFER_COUNT) {
+            spareHeldMessages.push(messages);
         }
     }
 }

@@ -14,7 +14,6 @@ import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,8 @@ final class Borrower {
     private static final int MAX_RELOGGED_BYTES = 2 * 1024 * 1024;
 
     final BorrowedMemory memory;
+    final ContentionEstimate contentionEstimate = new ContentionEstimate();
+    final PredictedAcquires predictedAcquires = new PredictedAcquires();
 
     private final ShardLinks links;
     private final CallTimestamps timestamps;
@@ -39,6 +40,7 @@ final class Borrower {
     private final ReturnWriter returnWriter;
     private final GrantedRows grantedRows;
     private final AcquireTable acquires;
+    private final HeldGrants heldGrants = new HeldGrants();
     private final RowTable<BorrowedRow> rows = new RowTable<>(() -> new BorrowedRow(this));
     private final Int2ObjectHashMap<RemoteOwner> ownersByShardId = new Int2ObjectHashMap<>();
     private final KeyInterval groupKey = new KeyInterval();
@@ -154,16 +156,71 @@ final class Borrower {
         return row != null && row.hasClaims();
     }
 
-    /** Requests keys, which all belong to ownerShardId, unless one is tracked, or isPredicted and the owner is late.
-     * Returns whether it did. */
-    boolean tryRequestOptimistically(RowWaiter call, RowKeys keys, int ownerShardId, boolean isPredicted) {
-        RemoteOwner owner = getOwner(ownerShardId);
-        if ((isPredicted && owner.isLate)
-                || isAnyRowTracked(keys, LoanMessage.getMaskOfFirstRows(keys.getKeyCount()))) {
+    /**
+     * Requests the keys whose index has a bit in keyMask, unless one is tracked, or isPredicted and an owner is late. Returns
+     * whether it did. ownerShardIds has the same indexes.
+     */
+    boolean tryRequestOptimistically(
+            RowWaiter call, RowKeys keys, long keyMask, int[] ownerShardIds, boolean isPredicted) {
+        if (isAnyRowTracked(keys, keyMask)) {
+            contentionEstimate.recordContention();
             return false;
         }
-        owner.requestOptimistically(call, keys);
-        return true;
+        if (isPredicted && isAnyOwnerLate(keyMask, ownerShardIds)) {
+            return false;
+        }
+        GroupShare share = call;
+        for (long remainingMask = keyMask; ; share = share.nextShare) {
+            int ownerShardId = ownerShardIds[Long.numberOfTrailingZeros(remainingMask)];
+            long ownerMask = 0;
+            for (long mask = remainingMask; mask != 0; mask &= mask - 1) {
+                ownerMask |=
+                        ownerShardIds[Long.numberOfTrailingZeros(mask)] == ownerShardId ? Long.lowestOneBit(mask) : 0;
+            }
+            getOwner(ownerShardId).requestOptimistically(call, share, keys, ownerMask);
+            if (ownerMask != keyMask) {
+                share.getGroup().sharesCalls = true;
+                call.pendingGroupCount++;
+            }
+            remainingMask &= ~ownerMask;
+            if (remainingMask == 0) {
+                return true;
+            }
+            share.nextShare = new GroupShare();
+        }
+    }
+
+    private boolean isAnyOwnerLate(long keyMask, int[] ownerShardIds) {
+        for (long mask = predictedAcquires.hasLateOwner() ? keyMask : 0; mask != 0; mask &= mask - 1) {
+            if (getOwner(ownerShardIds[Long.numberOfTrailingZeros(mask)]).isLate) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Ends the waits of optimistic groups that have lasted too long. */
+    void expireGroups(long nowNs) {
+        predictedAcquires.expireGroups(nowNs, this::wakeCalls);
+        // The grants for which the holders wait may need their memory.
+        heldGrants.expireGroups(memory.canAcceptGrant() ? nowNs : Long.MAX_VALUE, this::returnHeldRows);
+    }
+
+    /** The calls that still wait for another owner later treat these rows as declined. */
+    private void returnHeldRows(OptimisticGroup group) {
+        long rowMask = 0;
+        for (int index = 0; index < group.callCount; index++) {
+            RowWaiter call = group.calls[index];
+            rowMask |= call.pendingGroupCount > 0 ? call.findRowMask(group) & group.presentRowMask : 0;
+        }
+        returnWriter.returnUnchangedRows(group.owner, group.loanId, rowMask);
+        removeReturnedRows(group, rowMask);
+    }
+
+    private void removeReturnedRows(OptimisticGroup group, long rowMask) {
+        group.owner.removeRows(group, rowMask);
+        group.releaseUnusedGrant(memory);
+        presentRowCount -= Long.bitCount(rowMask);
     }
 
     private boolean isAnyRowTracked(RowKeys keys, long rowMask) {
@@ -181,48 +238,58 @@ final class Borrower {
     }
 
     /**
-     * Lets a woken call execute from its group's grant, if that has all its rows, no other call needs one, and the outbox
+     * Lets a woken call execute from its groups' grants, if those have all its rows, no other call needs one, and the outbox
      * has capacity. If it returns true, {@link #releaseGroupRows} or {@link #claimGroupRows} must precede the next call or message.
      */
     boolean tryOpenGrantedRows(RowWaiter call) {
-        OptimisticGroup group = call.group;
-        long rowMask = call.groupRowMask;
-        if (group == null
-                || (rowMask & ~group.presentRowMask) != 0
-                || isAnyRowTracked(group.keys, rowMask)
-                || group.owner.returns.findClosedGate() != null) {
-            return false;
+        for (GroupShare share = call; share != null; share = share.nextShare) {
+            OptimisticGroup group = share.group;
+            long rowMask = share.groupRowMask;
+            if (group == null
+                    || (rowMask & ~group.presentRowMask) != 0
+                    || isAnyRowTracked(group.keys, rowMask)
+                    || group.owner.returns.findClosedGate() != null) {
+                grantedRows.closeRows();
+                return false;
+            }
+            grantedRows.openRows(group, rowMask);
         }
-        grantedRows.openRows(group, rowMask);
         return true;
     }
 
-    /** Returns the rows that a call which has ended still has in its group, or passes them to its reservation. */
+    /** Returns the rows that a call which has ended still has in its groups, or passes them to its reservation. */
     void releaseGroupRows(RowWaiter call) {
         if (!grantedRows.isOpen()) {
             claimGroupRows(call);
             return;
         }
-        OptimisticGroup group = Objects.requireNonNull(call.group);
-        returnWriter.returnUnchangedRows(group.owner, group.getGrant().loanId(), grantedRows.closeRows());
-        group.owner.removeRows(group, call.groupRowMask);
-        group.removeCall(call);
-        group.releaseUnusedGrant(memory);
-        presentRowCount -= Long.bitCount(call.groupRowMask);
+        grantedRows.returnRows();
+        for (GroupShare share = call; share != null; share = share.nextShare) {
+            removeReturnedRows(share.getGroup(), share.groupRowMask);
+        }
+        call.clearShares();
     }
 
-    /** Makes a woken call of an optimistic group claim those of its rows that are here, and defer the others. */
+    /** Makes a woken call of optimistic groups claim those of its rows that are here, and defer the others. */
     void claimGroupRows(RowWaiter call) {
-        OptimisticGroup group = call.group;
-        if (group == null) {
+        if (call.group == null) {
             return;
         }
         grantedRows.closeRows();
-        group.removeCall(call);
         Reservation reservation = new Reservation(call, waiters, true);
         call.reservation = reservation;
-        reservation.setAwaitedShardId(group.owner.getShardId());
-        for (long mask = call.groupRowMask; mask != 0; mask &= mask - 1) {
+        reservation.setAwaitedShardId(call.getGroup().owner.getShardId());
+        for (GroupShare share = call; share != null; share = share.nextShare) {
+            claimRows(reservation, share.getGroup(), share.groupRowMask);
+        }
+        if (reservation.getDeferredKeys() != null) {
+            contentionEstimate.recordContention();
+        }
+        call.clearShares();
+    }
+
+    private void claimRows(Reservation reservation, OptimisticGroup group, long rowMask) {
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             KeyInterval key = group.keys.readKey(index, groupKey);
             BorrowedRow row = findSharedRow(key);
@@ -339,30 +406,30 @@ final class Borrower {
         return getOwner(link.getShardId()).returns.prefetchState();
     }
 
-    void handleGrant(ShardLink link, Grant grant) {
+    void handleGrant(ShardLink link, Grant grant, long nowNs) {
         getOwner(link.getShardId()).returns.setGrowthBytes(grant.growthBytes());
         RowGroup group = findGroup(link, grant.borrowerTerm(), grant.acquireNumber());
-        long acceptedRowMask = group == null ? 0 : acceptGrant(group, grant);
+        long acceptedRowMask = group == null ? 0 : acceptGrant(group, grant, nowNs);
         if (acceptedRowMask != grant.rowMask()) {
             recallRows(getOwner(link.getShardId()), grant.loanId(), grant.rowMask() & ~acceptedRowMask);
         }
     }
 
     /** Returns the mask of the grant's rows that were pending. */
-    private long acceptGrant(RowGroup group, Grant grant) {
+    private long acceptGrant(RowGroup group, Grant grant, long nowNs) {
         if (group.pendingRowMask == 0) {
             return 0;
         }
         long acceptedRowMask = group.owner.acceptRows(group, grant.rowMask());
         presentRowCount += Long.bitCount(acceptedRowMask);
         if (grant.isEarly()) {
-            Loan loan = new Loan(
-                    grant.loanId(), links.getLocalShardId(), grant.borrowerTerm(), grant.acquireNumber(), group.keys);
-            loan.rowMask = grant.rowMask();
-            group.owner.returns.addCopy(loan);
+            group.owner.returns.addCopy(grant, group.keys);
         }
         if (group instanceof OptimisticGroup optimisticGroup) {
             optimisticGroup.setGrant(grant, memory);
+            if (optimisticGroup.sharesCalls) {
+                heldGrants.addGroup(optimisticGroup, nowNs);
+            }
             wakeCalls(optimisticGroup);
         } else {
             acceptTrackedRows(group, grant, acceptedRowMask);
@@ -370,14 +437,19 @@ final class Borrower {
         return acceptedRowMask;
     }
 
-    /** Ends the group's acquire. The rows that are still pending were declined. */
-    void wakeCalls(OptimisticGroup group) {
+    /** Ends the group's acquire, and wakes the calls that await no other. The rows that are still pending were declined. */
+    private void wakeCalls(OptimisticGroup group) {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
-        waiters.wakeCalls(group.calls, group.callCount);
+        group.owner.chargedBytes -= group.chargedBytes;
+        if (group.sharesCalls) {
+            waiters.recordAnswers(group.calls, group.callCount);
+        } else {
+            waiters.wakeCalls(group.calls, group.callCount);
+        }
         for (int index = 0; contendedRowMask != 0 && index < group.callCount; index++) {
             RowWaiter call = group.calls[index];
-            if ((call.groupRowMask & contendedRowMask) != 0) {
+            if (call.pendingGroupCount == 0 && (call.findRowMask(group) & contendedRowMask) != 0) {
                 // A row that several of the calls need must stay until the last has run.
                 claimGroupRows(call);
             }
@@ -492,7 +564,7 @@ final class Borrower {
         if (!recallingOwners.isEmpty()) {
             answerRecalls();
         }
-        returnWriter.flushReturn();
+        returnWriter.flushReturns();
         outbox.logOpenRow();
     }
 

@@ -116,7 +116,7 @@ final class Fences {
     }
 
     boolean awaitsReply(ShardLink link) {
-        return fencesByShardId.containsKey(link.getShardId());
+        return isPending() && fencesByShardId.containsKey(link.getShardId());
     }
 
     /** Does nothing unless the link's shard has yet to reply. */

@@ -11,18 +11,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that an {@link OptimisticGroup} has borrowed for the running call alone. They are never tracked: the call
- * reads them in the grant, and writes them straight to the return. An interval has one entry there, so its rows are collected first.
+ * The rows that {@link OptimisticGroup}s have borrowed for the running call alone. They are never tracked: the call reads
+ * them in the grants, and writes them straight to the returns. An interval has one entry there, so its rows are collected first.
  */
 final class GrantedRows {
-    /** The row at one index of the open group. */
-    final class Row implements BorrowedValue {
-        private final int rowIndex;
+    /** One row or interval of the running call. */
+    final class Row extends KeyInterval implements BorrowedValue {
         private final ByteWriter insertedRows = new ByteWriter();
-
-        private Row(int rowIndex) {
-            this.rowIndex = rowIndex;
-        }
+        private @Nullable OptimisticGroup group;
+        private int rowIndex;
+        private int valueOffset;
+        private int valueLength;
+        private boolean isChanged;
 
         @Override
         public int getOwnerShardId() {
@@ -36,100 +36,115 @@ final class GrantedRows {
 
         @Override
         public int getValueLength(KeyView key) {
-            return getGroup().keys.isSingleKey(rowIndex)
-                    ? getGroup().getGrant().getValueLength(rowIndex)
-                    : RowStore.ABSENT;
+            return isSingleKey() ? valueLength : RowStore.ABSENT;
         }
 
         @Override
         public @Nullable ByteReader readValue(KeyView key, ByteReader reader) {
-            Grant grant = getGroup().getGrant();
-            int length = getValueLength(key);
-            return length < 0 ? null : reader.wrap(grant.values(), grant.getValueOffset(rowIndex), length);
+            return getValueLength(key) < 0 ? null : reader.wrap(getValues(), valueOffset, valueLength);
         }
 
         @Override
         public void writeValue(KeyView key, byte[] value, int offset, int length) {
-            RowKeys keys = getGroup().keys;
-            if (keys.isSingleKey(rowIndex)) {
+            if (isSingleKey()) {
+                isChanged = true;
                 returnValue(value, offset, length);
             } else if (length >= 0) {
-                ReturnedRows.writeInsertedRow(
-                        keys.readKey(rowIndex, interval),
-                        key.firstKey,
-                        key.secondKey,
-                        value,
-                        offset,
-                        length,
-                        insertedRows);
-                changedIntervalMask |= 1L << rowIndex;
+                isChanged = true;
+                ReturnedRows.writeInsertedRow(this, key.firstKey, key.secondKey, value, offset, length, insertedRows);
             }
         }
 
         private void returnValue(byte[] value, int offset, int length) {
-            unreturnedRowMask &= ~(1L << rowIndex);
-            returnWriter.returnChangedRow(
-                    getGroup().owner, getGroup().getGrant().loanId(), rowIndex, value, offset, length);
+            returnWriter.returnChangedRow(getGroup().owner, getGroup().loanId, rowIndex, value, offset, length);
         }
 
-        private boolean isExcluded(KeyView key) {
-            Grant grant = getGroup().getGrant();
-            return ExcludedKeys.isExcluded(
-                    key, grant.values(), grant.getValueOffset(rowIndex), grant.getValueLength(rowIndex));
+        private void finishReturn() {
+            if (!isChanged) {
+                returnWriter.returnUnchangedRows(getGroup().owner, getGroup().loanId, 1L << rowIndex);
+            } else if (!isSingleKey()) {
+                returnValue(insertedRows.getArray(), 0, insertedRows.getLength());
+                insertedRows.clearAndTrim(MAX_SPARE_BYTES);
+            }
+        }
+
+        private boolean providesKey(KeyView key) {
+            if (isSingleKey()) {
+                return hasKey(key);
+            }
+            return containsKey(key)
+                    && (valueLength <= 0 || !ExcludedKeys.isExcluded(key, getValues(), valueOffset, valueLength));
+        }
+
+        private byte[] getValues() {
+            return getGroup().getGrant().values();
+        }
+
+        private OptimisticGroup getGroup() {
+            return Objects.requireNonNull(group);
         }
     }
 
     private static final int MAX_SPARE_BYTES = 1024;
 
     private final ReturnWriter returnWriter;
-    private final KeyInterval interval = new KeyInterval();
-    private final Row[] rowsByIndex = new Row[LoanMessage.MAX_ROW_COUNT];
-    private @Nullable OptimisticGroup group;
-    private long unreturnedRowMask;
-    private long changedIntervalMask;
+    private final Row[] rows = new Row[LoanMessage.MAX_ROW_COUNT];
+    private int rowCount;
+
+    /** A search starts here, because a call usually accesses its rows in the order of its request. */
+    private int expectedIndex;
 
     GrantedRows(ReturnWriter returnWriter) {
         this.returnWriter = returnWriter;
-        Arrays.setAll(rowsByIndex, Row::new);
+        Arrays.setAll(rows, _ -> new Row());
     }
 
     /** Returns whether the running call has rows here. */
     boolean isOpen() {
-        return group != null;
+        return rowCount > 0;
     }
 
-    void openRows(OptimisticGroup newGroup, long rowMask) {
-        group = newGroup;
-        unreturnedRowMask = rowMask;
+    /** Adds the rows of one share of the call. */
+    void openRows(OptimisticGroup group, long rowMask) {
+        Grant grant = group.getGrant();
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            Row row = rows[rowCount++];
+            row.group = group;
+            row.rowIndex = Long.numberOfTrailingZeros(mask);
+            row.valueOffset = grant.getValueOffset(row.rowIndex);
+            row.valueLength = grant.getValueLength(row.rowIndex);
+            row.isChanged = false;
+            group.keys.readKey(row.rowIndex, row);
+        }
     }
 
+    /** At most one row provides key, since the owner lends no key twice. */
     @Nullable
     Row findRow(KeyView key) {
-        for (long mask = unreturnedRowMask; mask != 0; mask &= mask - 1) {
-            int rowIndex = Long.numberOfTrailingZeros(mask);
-            RowKeys keys = getGroup().keys;
-            if (keys.containsKeyAt(rowIndex, key)
-                    && (keys.isSingleKey(rowIndex) || !rowsByIndex[rowIndex].isExcluded(key))) {
-                return rowsByIndex[rowIndex];
+        int index = expectedIndex;
+        for (int count = 0; count < rowCount; count++, index++) {
+            index = index == rowCount ? 0 : index;
+            if (rows[index].providesKey(key)) {
+                expectedIndex = index + 1;
+                return rows[index];
             }
         }
         return null;
     }
 
-    /** Ends the call's access, and returns the mask of the rows that it has not changed. */
-    long closeRows() {
-        for (; changedIntervalMask != 0; changedIntervalMask &= changedIntervalMask - 1) {
-            Row row = rowsByIndex[Long.numberOfTrailingZeros(changedIntervalMask)];
-            row.returnValue(row.insertedRows.getArray(), 0, row.insertedRows.getLength());
-            row.insertedRows.clearAndTrim(MAX_SPARE_BYTES);
+    /** Returns the rows of a call that has ended. */
+    void returnRows() {
+        for (int index = 0; index < rowCount; index++) {
+            rows[index].finishReturn();
         }
-        long rowMask = unreturnedRowMask;
-        group = null;
-        unreturnedRowMask = 0;
-        return rowMask;
+        closeRows();
     }
 
-    private OptimisticGroup getGroup() {
-        return Objects.requireNonNull(group);
+    /** Ends the call's access. Its unchanged rows stay in their groups. */
+    void closeRows() {
+        while (rowCount > 0) {
+            rows[--rowCount].group = null;
+        }
+        expectedIndex = 0;
     }
 }

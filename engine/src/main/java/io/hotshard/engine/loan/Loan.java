@@ -81,6 +81,11 @@ final class Loan {
     }
 
     void encode(ByteWriter writer) {
+        encodeRecord(borrowerShardId, borrowerTerm, acquireNumber, rowMask, keys, writer);
+    }
+
+    static void encodeRecord(
+            int borrowerShardId, long borrowerTerm, long acquireNumber, long rowMask, RowKeys keys, ByteWriter writer) {
         writer.writeVarLong(borrowerShardId);
         writer.writeVarLong(borrowerTerm);
         writer.writeVarLong(acquireNumber);

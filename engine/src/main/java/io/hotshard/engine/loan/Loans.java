@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the lendable rows that a call needs to its home shard, for one term of one leader.
  *
- * <p>A call that needs rows of only one other shard first asks for them without waiting, in an {@link OptimisticGroup}.
+ * <p>A call whose rows seem to be free first asks each owner for them without waiting, in an {@link OptimisticGroup}.
  * Any other call, or one that was declined, requests all its rows at once and claims them, local ones included. While
  * it waits for one, it yields the others to any older call of another shard (wound-wait), so no cycle of waits can
  * form. It keeps its timestamp, and so eventually is the oldest.
@@ -48,7 +48,9 @@ public final class Loans {
     private final Borrower borrower;
     private final IntervalPlanner intervalPlanner;
     private final KeyInterval claimedKey = new KeyInterval();
-    private final PredictedAcquires predictedAcquires = new PredictedAcquires();
+
+    /** By the index of each key that a call requests. */
+    private final int[] ownerShardIds = new int[LoanMessage.MAX_ROW_COUNT];
     /** The reservations that have waited for rows since the last timer tick. */
     private final List<Reservation> timedReservations = new ArrayList<>();
     /** The reservations that need a row which is between two owners. */
@@ -192,15 +194,60 @@ public final class Loans {
                 + getWaiters().reservedBytesByShardId.get(shardId);
     }
 
-    /** Parks a call that has not executed yet, if one responsive shard owns all of keys. Returns whether it did. */
+    /** Parks a call that has not executed yet, if other shards own some of keys and are responsive. Returns whether it did. */
     public boolean tryRequestPredictedRows(RowWaiter call, RowKeys keys) {
-        int ownerShardId = findSoleOwnerShardId(keys);
-        if (ownerShardId == Frames.NO_SHARD || !borrower.tryRequestOptimistically(call, keys, ownerShardId, true)) {
+        if (!tryRequestOptimistically(call, keys, true)) {
             return false;
         }
         call.timestamp = timestamps.issueTimestamp(nowNs);
-        predictedAcquires.recordRequest(call, true, nowNs);
         return true;
+    }
+
+    /** The call's own shard's rows are not claimed, so it finds out only in its next execution if one has been lent. */
+    private boolean tryRequestOptimistically(RowWaiter call, RowKeys keys, boolean isPredicted) {
+        if (keys.getKeyCount() > ownerShardIds.length) {
+            return false;
+        }
+        long remoteKeyMask = 0;
+        long ownedHash = RowWaiter.NO_PARTITION;
+        boolean isOwned = false;
+        boolean hasSeveralShards = false;
+        int ownerShardId = Frames.NO_SHARD;
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            long partitionHash = keys.getPartitionHash(index);
+            if (index == 0 || partitionHash != keys.getPartitionHash(index - 1)) {
+                isOwned = isOwned(partitionHash);
+                ownerShardId = ownership.findRemoteShardId(partitionHash);
+            }
+            if (isOwned && !isPredicted && isContended(keys.readKey(index, claimedKey))) {
+                borrower.contentionEstimate.recordContention();
+                return false;
+            }
+            if (!isOwned && ownerShardId == Frames.NO_SHARD) {
+                return false;
+            }
+            ownedHash = isOwned ? partitionHash : ownedHash;
+            ownerShardIds[index] = ownerShardId;
+            hasSeveralShards |= isOwned || ownerShardId != ownerShardIds[0];
+            remoteKeyMask |= isOwned ? 0 : 1L << index;
+        }
+        if (remoteKeyMask == 0
+                || (hasSeveralShards && !borrower.contentionEstimate.areRowsUsuallyFree())
+                || !borrower.tryRequestOptimistically(call, keys, remoteKeyMask, ownerShardIds, isPredicted)) {
+            return false;
+        }
+        call.ownedPartitionHash = ownedHash;
+        borrower.predictedAcquires.recordRequest(call, isPredicted, nowNs);
+        return true;
+    }
+
+    /** A scan lists an interval or the start of its table only if that is in use. */
+    private boolean isContended(KeyInterval ownedKey) {
+        return !ownedKey.isSingleKey()
+                || ownedKey.isTableStart()
+                || lender.getOwnedRows().findRow(ownedKey) != null
+                || lender.getOwnedRows().findLoan(ownedKey) != null
+                || fences.isPending();
     }
 
     /**
@@ -221,9 +268,7 @@ public final class Loans {
         RowKeys keys = intervalPlanner.mergeIntervals(accessedKeys);
         if (!call.isParked()) {
             call.timestamp = timestamps.issueTimestamp(nowNs);
-            int ownerShardId = gate == null ? findSoleOwnerShardId(keys) : Frames.NO_SHARD;
-            if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(call, keys, ownerShardId, false)) {
-                predictedAcquires.recordRequest(call, false, nowNs);
+            if (gate == null && tryRequestOptimistically(call, keys, false)) {
                 return;
             }
             call.reservation = new Reservation(call, getWaiters(), false);
@@ -252,21 +297,13 @@ public final class Loans {
         }
     }
 
-    /** Returns the other shard that owns all of keys, or NO_SHARD. */
-    public int findSoleOwnerShardId(RowKeys keys) {
-        long firstHash = keys.getPartitionHash(0);
-        int ownerShardId = findOwnerShardId(firstHash);
-        for (int index = 1; index < keys.getKeyCount(); index++) {
-            long partitionHash = keys.getPartitionHash(index);
-            if (partitionHash != firstHash && findOwnerShardId(partitionHash) != ownerShardId) {
-                return Frames.NO_SHARD;
+    public boolean hasRemoteKey(RowKeys keys) {
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            if (!isOwned(keys.getPartitionHash(index))) {
+                return true;
             }
         }
-        return ownerShardId;
-    }
-
-    private int findOwnerShardId(long partitionHash) {
-        return isOwned(partitionHash) ? Frames.NO_SHARD : ownership.findRemoteShardId(partitionHash);
+        return false;
     }
 
     /**
@@ -274,6 +311,7 @@ public final class Loans {
      * or {@link #releaseRows} must precede the next call or message.
      */
     public boolean acquireRows(RowWaiter call) {
+        borrower.contentionEstimate.recordResumedCall();
         if (!call.isParked() || borrower.tryOpenGrantedRows(call)) {
             return true;
         }
@@ -434,7 +472,7 @@ public final class Loans {
             case LoanMessage.Grant grant -> {
                 epochRequester.recordGrant(link, Long.bitCount(grant.rowMask()), nowNs);
                 timestamps.observeTimeMs(grant.latestTimeMs());
-                borrower.handleGrant(link, grant);
+                borrower.handleGrant(link, grant, nowNs);
             }
             case LoanMessage.Decline decline -> borrower.handleDecline(link, decline);
             case LoanMessage.Contention contention -> {
@@ -490,7 +528,7 @@ public final class Loans {
         if (!borrower.isOutboxLoaded()) {
             borrower.loadOutbox();
         }
-        predictedAcquires.expireGroups(nowNs, borrower::wakeCalls);
+        borrower.expireGroups(nowNs);
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An acquire for whole calls that each need rows of only one owner, and expect them to be free. It never waits, and has
+ * An acquire for calls that expect their rows to be free. A call is in one group for each of its owners. It never waits, and has
  * one grant. A row gets a {@link BorrowedRow} only if its call waits again, or if another call needs it. Otherwise its
  * call uses it through {@link GrantedRows}.
  */
@@ -23,32 +23,43 @@ final class OptimisticGroup extends RowGroup {
     boolean hasPredictedCalls;
     long deadlineNs = Long.MAX_VALUE;
 
+    /** See {@link HeldGrants}. */
+    long holdDeadlineNs;
+
+    /** Whether a call is also in the group of another owner. */
+    boolean sharesCalls;
+
+    /** The sum of {@link RowWaiter#getChargedBytes} over the calls. */
+    int chargedBytes;
+
+    long loanId;
+
     private @Nullable Grant grant;
-    private long loanId;
-    private int removedCallCount;
 
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
         calls = new RowWaiter[Math.ceilDiv(expectedRowCount, 2)];
     }
 
-    void addCall(RowWaiter call, RowKeys callKeys) {
-        long rowMask = LoanMessage.getMaskOfFirstRows(callKeys.getKeyCount()) << keys.getKeyCount();
-        keys.addKeys(callKeys);
+    /** Adds the keys of call whose index has a bit in keyMask, and records them in share. */
+    void addCall(RowWaiter call, GroupShare share, RowKeys callKeys, long keyMask) {
+        long rowMask = LoanMessage.getMaskOfFirstRows(Long.bitCount(keyMask)) << keys.getKeyCount();
+        keys.addKeys(callKeys, keyMask);
         pendingRowMask |= rowMask;
         if (callCount == calls.length) {
             calls = Arrays.copyOf(calls, 2 * callCount);
         }
         calls[callCount++] = call;
-        call.group = this;
-        call.groupRowMask = rowMask;
-        owner.chargedBytes += call.getChargedBytes();
+
+        share.group = this;
+        share.groupRowMask = rowMask;
+        int callBytes = call.getChargedBytes();
+        chargedBytes += callBytes;
+        owner.chargedBytes += callBytes;
     }
 
-    void removeCall(RowWaiter call) {
-        call.group = null;
-        removedCallCount++;
-        owner.chargedBytes -= call.getChargedBytes();
+    boolean hasGrant() {
+        return grant != null;
     }
 
     Grant getGrant() {
@@ -63,7 +74,7 @@ final class OptimisticGroup extends RowGroup {
 
     /** Drops the grant's values once each call has returned or claimed its rows. */
     void releaseUnusedGrant(BorrowedMemory memory) {
-        if (removedCallCount == callCount && grant != null) {
+        if ((presentRowMask & ~trackedRowMask) == 0 && grant != null) {
             memory.addBytes(-grant.values().length);
             grant = null;
         }
@@ -88,6 +99,13 @@ final class OptimisticGroup extends RowGroup {
             }
         }
         return rowMask;
+    }
+
+    /** Loads what a call with rowMask will touch into the processor's cache. */
+    long prefetchRows(long rowMask) {
+        return keys.getPartitionHash(Long.numberOfTrailingZeros(rowMask))
+                + (grant == null ? 0 : grant.values().length)
+                + owner.prefetchReturnPath();
     }
 
     @Override

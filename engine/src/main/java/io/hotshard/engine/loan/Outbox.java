@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The entries of one batch share a row, however many owners they have. It is deleted once each of those owners has
  * acknowledged it. A changed row that stays here has an outbox row of its own, which only a later leader sends.
  *
- * <p>The outbox is in the row store, and counts as row memory. The heap has only a reference to each entry.
+ * <p>The outbox is in the row store, and counts as row memory. The heap has only the {@link OutboxIndex}.
  */
 final class Outbox {
     static final long NO_KEY = 0;
@@ -57,6 +57,8 @@ final class Outbox {
             return entryCount++;
         }
     }
+
+    final OutboxIndex index = new OutboxIndex();
 
     /** The returns of all owners. */
     long unacknowledgedBytes;
@@ -134,11 +136,11 @@ final class Outbox {
     }
 
     /** {@link #logOpenRow} must precede the end of the batch. */
-    Row addCopy(int ownerShardId, Loan loan) {
+    Row addCopy(int ownerShardId, int borrowerShardId, LoanMessage.Grant grant, RowKeys keys) {
         Row row = obtainOpenRow();
         copy.clear();
-        copy.writeVarLong(loan.loanId);
-        loan.encode(copy);
+        copy.writeVarLong(grant.loanId());
+        Loan.encodeRecord(borrowerShardId, grant.borrowerTerm(), grant.acquireNumber(), grant.rowMask(), keys, copy);
         OutboxEntry.writeEntry(openEntries, ownerShardId, true, copy);
         return row;
     }
@@ -174,15 +176,15 @@ final class Outbox {
         }
     }
 
-    /** Returns the entry at index of a logged row. */
-    OutboxEntry readEntry(Row row, int index) {
+    /** Returns the entry at indexInRow of a logged row. */
+    OutboxEntry readEntry(Row row, int indexInRow) {
         if (row != lastReadRow) {
             ByteWriter value = new ByteWriter();
             effects.getRows().get(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, row.firstKey, row.key, value);
             lastReadEntries = OutboxEntry.decodeRow(row.firstKey, value.getArray(), value.getLength(), _ -> true);
             lastReadRow = row;
         }
-        return lastReadEntries.get(index);
+        return lastReadEntries.get(indexInRow);
     }
 
     /** Reports that an owner has acknowledged one entry of row. */

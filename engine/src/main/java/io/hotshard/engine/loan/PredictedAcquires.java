@@ -1,7 +1,6 @@
 package io.hotshard.engine.loan;
 
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -15,13 +14,21 @@ final class PredictedAcquires {
     /** In the order of their deadlines. */
     private final ArrayDeque<OptimisticGroup> groups = new ArrayDeque<>();
 
-    /** Follows the addition of call to its group. */
+    private int lateOwnerCount;
+
+    boolean hasLateOwner() {
+        return lateOwnerCount > 0;
+    }
+
+    /** Follows the addition of call to its groups. */
     void recordRequest(RowWaiter call, boolean isPredicted, long nowNs) {
-        OptimisticGroup group = Objects.requireNonNull(call.group);
-        group.hasPredictedCalls |= isPredicted;
-        if ((isPredicted || group.owner.isLate) && group.deadlineNs == Long.MAX_VALUE) {
-            group.deadlineNs = nowNs + TIMEOUT_NS;
-            groups.add(group);
+        for (GroupShare share = call; share != null; share = share.nextShare) {
+            OptimisticGroup group = share.getGroup();
+            group.hasPredictedCalls |= isPredicted;
+            if ((isPredicted || group.owner.isLate) && group.deadlineNs == Long.MAX_VALUE) {
+                group.deadlineNs = nowNs + TIMEOUT_NS;
+                groups.add(group);
+            }
         }
     }
 
@@ -29,7 +36,9 @@ final class PredictedAcquires {
     void expireGroups(long nowNs, Consumer<OptimisticGroup> onTimeout) {
         while (!groups.isEmpty() && (groups.getFirst().pendingRowMask == 0 || groups.getFirst().deadlineNs <= nowNs)) {
             OptimisticGroup group = groups.removeFirst();
-            group.owner.isLate = group.pendingRowMask != 0;
+            boolean isLate = group.pendingRowMask != 0;
+            lateOwnerCount += Boolean.compare(isLate, group.owner.isLate);
+            group.owner.isLate = isLate;
             if (group.owner.isLate && group.hasPredictedCalls) {
                 onTimeout.accept(group);
             }

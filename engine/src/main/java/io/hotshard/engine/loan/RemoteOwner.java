@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class RemoteOwner {
     final ReturnQueue returns;
 
-    /** The sum of {@link RowWaiter#getChargedBytes} over the calls in this owner's optimistic groups. */
+    /** The sum of {@link RowWaiter#getChargedBytes} over the calls in this owner's unanswered optimistic groups. */
     int chargedBytes;
 
     /** See {@link PredictedAcquires}. */
@@ -27,7 +27,8 @@ final class RemoteOwner {
     private @Nullable RowGroup unsentGroup;
     private @Nullable OptimisticGroup unsentOptimisticGroup;
 
-    private int lastOptimisticRowCount;
+    /** A decaying maximum of the rows in an optimistic group. */
+    private int expectedRowCount;
 
     private int pendingRowCount;
 
@@ -54,20 +55,24 @@ final class RemoteOwner {
         pendingRowCount++;
     }
 
-    void requestOptimistically(RowWaiter call, RowKeys keys) {
+    /** See {@link OptimisticGroup#addCall}. */
+    void requestOptimistically(RowWaiter call, GroupShare share, RowKeys keys, long keyMask) {
+        int keyCount = Long.bitCount(keyMask);
         OptimisticGroup group = unsentOptimisticGroup;
-        if (group == null || !group.hasCapacity(keys.getKeyCount())) {
+        if (group == null || !group.hasCapacity(keyCount)) {
             sendIfUnsent(group);
-            group = new OptimisticGroup(
-                    this,
-                    acquires.allocateAcquireNumber(),
-                    Math.clamp(2L * lastOptimisticRowCount, keys.getKeyCount(), LoanMessage.MAX_ROW_COUNT));
+            group = new OptimisticGroup(this, acquires.allocateAcquireNumber(), Math.max(keyCount, expectedRowCount));
+            expectedRowCount = expectedRowCount * 3 / 4;
             unsentOptimisticGroup = group;
             acquires.addGroup(group);
         }
-        group.addCall(call, keys);
-        lastOptimisticRowCount = group.keys.getKeyCount();
-        pendingRowCount += keys.getKeyCount();
+        group.addCall(call, share, keys, keyMask);
+        expectedRowCount = Math.max(expectedRowCount, group.keys.getKeyCount());
+        pendingRowCount += keyCount;
+    }
+
+    long prefetchReturnPath() {
+        return link.getTerm() + returns.getRemainingGrowthBytes();
     }
 
     long prefetchLink() {

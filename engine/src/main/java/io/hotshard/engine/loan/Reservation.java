@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The claims of one parked call on the lendable rows that it needs. */
 final class Reservation {
     private static final int UNCHARGED = Integer.MIN_VALUE;
-    private static final long INITIAL_HOLD_TIMEOUT_NS = 50_000_000;
+    static final long INITIAL_HOLD_TIMEOUT_NS = 50_000_000;
 
     final long timestamp;
 

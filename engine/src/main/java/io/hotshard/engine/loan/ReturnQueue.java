@@ -1,11 +1,14 @@
 package io.hotshard.engine.loan;
 
+import static io.hotshard.engine.loan.OutboxIndex.COPY;
+import static io.hotshard.engine.loan.OutboxIndex.NO_SLOT;
+
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.link.LazyMessage;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Return;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +21,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReturnQueue {
 
-    /** The content stays in the outbox. An entry that is not a copy is also the message that returns its rows. */
-    private final class Entry implements LazyMessage {
-        final long entryNumber = ++lastEntryNumber;
-        final long previousEntryNumber = lastReturnEntryNumber;
-        final Outbox.Row row;
-        final int indexInRow;
-        final boolean isCopy;
-        final int contentBytes;
+    /** A return whose content stays in the outbox. */
+    private final class LazyReturn implements LazyMessage {
+        private final long entryNumber;
+        private final long previousEntryNumber;
 
-        Entry(Outbox.Row row, boolean isCopy, int contentBytes) {
-            this.row = row;
-            this.indexInRow = row.addEntry();
-            this.isCopy = isCopy;
-            this.contentBytes = contentBytes;
+        /** Valid until the entry is acknowledged. */
+        private final int slot;
+
+        private final int contentBytes;
+
+        LazyReturn(long entryNumber, long previousEntryNumber, int slot) {
+            this.entryNumber = entryNumber;
+            this.previousEntryNumber = previousEntryNumber;
+            this.slot = slot;
+            this.contentBytes = outbox.index.getContentBytes(slot);
         }
 
         @Override
@@ -42,10 +46,7 @@ final class ReturnQueue {
         @Override
         public void encode(ByteWriter writer) {
             if (entryNumber > acknowledgedEntryNumber) {
-                createReturn(
-                                entryNumber,
-                                previousEntryNumber,
-                                outbox.readEntry(row, indexInRow).content())
+                createReturn(entryNumber, previousEntryNumber, readEntry(slot).content())
                         .encode(writer);
             } else {
                 Return.EMPTY.encode(writer);
@@ -57,7 +58,11 @@ final class ReturnQueue {
     private final ShardLink link;
     private final int ownerShardId;
     private final Outbox outbox;
-    private final ArrayDeque<Entry> unacknowledgedEntries = new ArrayDeque<>();
+
+    // The unacknowledged entries in the OutboxIndex. lastSlot is stale while there is none.
+    private int firstSlot = NO_SLOT;
+    private int lastSlot;
+
     private long unacknowledgedBytes;
     private @Nullable OutboxGate closedGate;
 
@@ -82,7 +87,8 @@ final class ReturnQueue {
     }
 
     long prefetchState() {
-        return unacknowledgedEntries.peekFirst() == null ? 0 : lastEntryNumber;
+        return remainingGrowthBytes
+                + (firstSlot == NO_SLOT ? 0 : outbox.index.getNextSlot(firstSlot) + outbox.index.getNextSlot(lastSlot));
     }
 
     /** Returns what a call must wait for before it uses this owner's rows, or null if the outbox has capacity. */
@@ -99,31 +105,43 @@ final class ReturnQueue {
         setRemainingGrowthBytes(growthBytes - unacknowledgedBytes);
     }
 
+    long getRemainingGrowthBytes() {
+        return remainingGrowthBytes;
+    }
+
     boolean canOwnerGrow() {
         return remainingGrowthBytes > 0;
     }
 
     /** Repeats an earlier leader's entry if it is a return. {@link #requestAcknowledgement} must follow the last. */
     void inheritEntry(Outbox.Row row, OutboxEntry entry) {
-        repeatEntry(addEntry(row, entry.isCopy(), entry.content().length));
+        if (entry.isCopy()) {
+            addEntry(row, COPY);
+        } else {
+            long previousEntryNumber = lastReturnEntryNumber;
+            addReturnEntry(row, entry.content().length);
+            links.sendAfterCommit(link, new LazyReturn(lastEntryNumber, previousEntryNumber, lastSlot), 0);
+        }
     }
 
     void requestAcknowledgement() {
         links.sendAfterCommit(link, createReturn(lastEntryNumber, lastReturnEntryNumber, Return.EMPTY.rows()), 0);
     }
 
-    void addCopy(Loan loan) {
-        addEntry(outbox.addCopy(ownerShardId, loan), true, 0);
+    /** Logs the record of the loan of grant, whose acquire has keys. */
+    void addCopy(LoanMessage.Grant grant, RowKeys keys) {
+        addEntry(outbox.addCopy(ownerShardId, links.getLocalShardId(), grant, keys), COPY);
     }
 
     /** Logs returnedRows unless all are unchanged, and sends them once the open batch has committed. */
     void sendReturn(ByteWriter returnedRows, boolean hasChangedRow, int contendedRowCount) {
         long previousEntryNumber = lastReturnEntryNumber;
         if (hasChangedRow) {
-            Entry entry = addEntry(outbox.addReturn(ownerShardId, returnedRows), false, returnedRows.getLength());
-            setRemainingGrowthBytes(remainingGrowthBytes - entry.contentBytes);
-            if (entry.contentBytes > links.getMaxCopiedContentBytes()) {
-                links.sendAfterCommit(link, entry, contendedRowCount);
+            addReturnEntry(outbox.addReturn(ownerShardId, returnedRows), returnedRows.getLength());
+            setRemainingGrowthBytes(remainingGrowthBytes - returnedRows.getLength());
+            if (returnedRows.getLength() > links.getMaxCopiedContentBytes()) {
+                links.sendAfterCommit(
+                        link, new LazyReturn(lastEntryNumber, previousEntryNumber, lastSlot), contendedRowCount);
                 return;
             }
         }
@@ -134,9 +152,9 @@ final class ReturnQueue {
 
     void acknowledgeEntries(long entryNumber) {
         for (; acknowledgedEntryNumber < Math.min(entryNumber, lastEntryNumber); acknowledgedEntryNumber++) {
-            Entry entry = unacknowledgedEntries.removeFirst();
-            addUnacknowledgedBytes(-entry.contentBytes);
-            outbox.releaseEntry(entry.row);
+            addUnacknowledgedBytes(-Math.max(0, outbox.index.getContentBytes(firstSlot)));
+            outbox.releaseEntry(outbox.index.getRow(firstSlot));
+            firstSlot = outbox.index.removeEntry(firstSlot);
         }
         // Half the limit, so that many of the waiting calls can run.
         if (closedGate != null && !outbox.isFull(2 * unacknowledgedBytes)) {
@@ -147,8 +165,16 @@ final class ReturnQueue {
 
     /** Can repeat returns that the owner has applied. It ignores those. */
     void sendUnacknowledgedRows() {
+        long entryNumber = acknowledgedEntryNumber;
+        long previousEntryNumber = Return.NO_ENTRY_NUMBER;
+        for (int slot = firstSlot; slot != NO_SLOT; slot = outbox.index.getNextSlot(slot)) {
+            entryNumber++;
+            if (outbox.index.getContentBytes(slot) != COPY) {
+                links.sendAfterCommit(link, new LazyReturn(entryNumber, previousEntryNumber, slot), 0);
+                previousEntryNumber = entryNumber;
+            }
+        }
         if (awaitsAcknowledgement()) {
-            unacknowledgedEntries.forEach(this::repeatEntry);
             requestAcknowledgement();
         }
     }
@@ -156,16 +182,17 @@ final class ReturnQueue {
     /** Returns the loans above lastLoggedId of which the outbox has a copy, oldest first. */
     List<Loan> listCopiesAbove(long lastLoggedId) {
         outbox.logOpenRow();
-        return unacknowledgedEntries.stream()
-                .filter(entry -> entry.isCopy)
-                .flatMap(entry -> outbox.readEntry(entry.row, entry.indexInRow).findCopyAbove(lastLoggedId).stream())
-                .toList();
+        List<Loan> loans = new ArrayList<>();
+        for (int slot = firstSlot; slot != NO_SLOT; slot = outbox.index.getNextSlot(slot)) {
+            if (outbox.index.getContentBytes(slot) == COPY) {
+                readEntry(slot).findCopyAbove(lastLoggedId).ifPresent(loans::add);
+            }
+        }
+        return loans;
     }
 
-    private void repeatEntry(Entry entry) {
-        if (!entry.isCopy) {
-            links.sendAfterCommit(link, entry, 0);
-        }
+    private OutboxEntry readEntry(int slot) {
+        return outbox.readEntry(outbox.index.getRow(slot), outbox.index.getIndexInRow(slot));
     }
 
     private Return createReturn(long entryNumber, long previousEntryNumber, byte[] rows) {
@@ -175,14 +202,16 @@ final class ReturnQueue {
                 rows);
     }
 
-    private Entry addEntry(Outbox.Row row, boolean isCopy, int contentBytes) {
-        Entry entry = new Entry(row, isCopy, contentBytes);
-        unacknowledgedEntries.add(entry);
-        if (!isCopy) {
-            lastReturnEntryNumber = entry.entryNumber;
-        }
+    private void addEntry(Outbox.Row row, int contentBytes) {
+        lastSlot = outbox.index.addEntry(firstSlot == NO_SLOT ? NO_SLOT : lastSlot, row, contentBytes);
+        firstSlot = firstSlot == NO_SLOT ? lastSlot : firstSlot;
+        lastEntryNumber++;
+    }
+
+    private void addReturnEntry(Outbox.Row row, int contentBytes) {
+        addEntry(row, contentBytes);
+        lastReturnEntryNumber = lastEntryNumber;
         addUnacknowledgedBytes(contentBytes);
-        return entry;
     }
 
     private void setRemainingGrowthBytes(long byteCount) {

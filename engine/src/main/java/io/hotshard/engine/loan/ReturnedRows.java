@@ -39,8 +39,8 @@ final class ReturnedRows {
         final ByteWriter bytes = new ByteWriter();
         private long lastLoanId;
 
-        void clear() {
-            bytes.clear();
+        void clearAndTrim(int maxCapacity) {
+            bytes.clearAndTrim(maxCapacity);
             lastLoanId = 0;
         }
 

@@ -8,13 +8,15 @@ import io.hotshard.engine.key.KeyView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable list of {@link KeyInterval}s, most of which are single keys, without an object for each. */
 public final class RowKeys {
     /** The partition hash; the spans and the table ID; and the two key components. */
     private static final int FIELD_COUNT = 4;
+
+    /** Encoding fewer keys again costs less than a cache miss on their last encoding. */
+    private static final int MIN_KEPT_ENCODING_KEY_COUNT = 8;
 
     private long[] fields;
     private int keyCount;
@@ -94,7 +96,12 @@ public final class RowKeys {
 
     /** Ignores the spans. */
     public boolean hasSameKeys(RowKeys other) {
-        return keyCount == other.keyCount && IntStream.range(0, keyCount).allMatch(index -> hasSameKeyAt(index, other));
+        for (int index = 0; index < keyCount; index++) {
+            if (!hasSameKeyAt(index, other)) {
+                return false;
+            }
+        }
+        return keyCount == other.keyCount;
     }
 
     /** Ignores the spans. other can be shorter. */
@@ -130,11 +137,31 @@ public final class RowKeys {
     public void addKeys(RowKeys keys) {
         int offset = FIELD_COUNT * keyCount;
         int length = FIELD_COUNT * keys.keyCount;
+        ensureCapacity(offset, length);
+        System.arraycopy(keys.fields, 0, fields, offset, length);
+        keyCount += keys.keyCount;
+    }
+
+    /** Adds those of keys whose index has a bit in keyMask. */
+    void addKeys(RowKeys keys, long keyMask) {
+        int offset = FIELD_COUNT * keyCount;
+        int length = FIELD_COUNT * Long.bitCount(keyMask);
+        ensureCapacity(offset, length);
+        long[] source = keys.fields;
+        long[] target = fields;
+        for (long mask = keyMask; mask != 0; mask &= mask - 1, offset += FIELD_COUNT) {
+            int sourceOffset = FIELD_COUNT * Long.numberOfTrailingZeros(mask);
+            for (int field = 0; field < FIELD_COUNT; field++) {
+                target[offset + field] = source[sourceOffset + field];
+            }
+        }
+        keyCount += Long.bitCount(keyMask);
+    }
+
+    private void ensureCapacity(int offset, int length) {
         if (offset + length > fields.length) {
             fields = Arrays.copyOf(fields, 2 * offset + length);
         }
-        System.arraycopy(keys.fields, 0, fields, offset, length);
-        keyCount += keys.keyCount;
     }
 
     int getHeapBytes() {
@@ -177,16 +204,21 @@ public final class RowKeys {
         }
         int offset = writer.getLength();
         RowKeysFormat.writeKeys(this, rowMask, writer);
-        lastEncoding = Arrays.copyOfRange(writer.getArray(), offset, writer.getLength());
-        lastEncodedRowMask = rowMask;
+        keepEncoding(rowMask, writer.getArray(), offset, writer.getLength());
+    }
+
+    private void keepEncoding(long rowMask, byte[] array, int offset, int endOffset) {
+        if (Long.bitCount(rowMask) >= MIN_KEPT_ENCODING_KEY_COUNT) {
+            lastEncoding = Arrays.copyOfRange(array, offset, endOffset);
+            lastEncodedRowMask = rowMask;
+        }
     }
 
     /** Reads the keys whose index has a bit in rowMask. The others are zero. */
     static RowKeys decode(ByteReader reader, long rowMask) {
         int offset = reader.getPosition();
         RowKeys keys = RowKeysFormat.readKeys(reader, rowMask);
-        keys.lastEncoding = Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition());
-        keys.lastEncodedRowMask = rowMask;
+        keys.keepEncoding(rowMask, reader.getArray(), offset, reader.getPosition());
         return keys;
     }
 }

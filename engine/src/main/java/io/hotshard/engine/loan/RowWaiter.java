@@ -3,18 +3,20 @@ package io.hotshard.engine.loan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a call that {@link Loans} manages. While the call waits in an {@link OptimisticGroup}, these fields are
+ * The part of a call that {@link Loans} manages. While the call waits in {@link OptimisticGroup}s, its shares are
  * its only state. It gets a {@link Reservation} once it must claim rows.
  */
-public abstract class RowWaiter {
+public abstract class RowWaiter extends GroupShare {
+    public static final long NO_PARTITION = 0;
+
+    /** A partition of this shard whose lendable rows the parked call needs too, or NO_PARTITION. It is only prefetched. */
+    public long ownedPartitionHash;
+
     /** Set from the first time that the call waits for a row. */
     CallTimestamps.@Nullable Timestamp timestamp;
 
-    /** The group that has requested the call's rows, until the call has returned or claimed them. */
-    @Nullable
-    OptimisticGroup group;
-
-    long groupRowMask;
+    /** The number of the call's groups whose owners have not answered. It stays 0 for a call with one group. */
+    int pendingGroupCount;
 
     @Nullable
     Reservation reservation;
@@ -49,6 +51,24 @@ public abstract class RowWaiter {
 
     /** Loads what the call will touch into the processor's cache. The caller must store the meaningless result. */
     public final long prefetchRows() {
-        return group == null ? 0 : group.keys.getPartitionHash(Long.numberOfTrailingZeros(groupRowMask));
+        long sum = 0;
+        for (GroupShare share = this; share != null && share.group != null; share = share.nextShare) {
+            sum += share.group.prefetchRows(share.groupRowMask);
+        }
+        return sum;
+    }
+
+    /** Returns the call's rows in searchedGroup, or 0. */
+    final long findRowMask(OptimisticGroup searchedGroup) {
+        GroupShare share = this;
+        while (share != null && share.group != searchedGroup) {
+            share = share.nextShare;
+        }
+        return share == null ? 0 : share.groupRowMask;
+    }
+
+    final void clearShares() {
+        group = null;
+        nextShare = null;
     }
 }

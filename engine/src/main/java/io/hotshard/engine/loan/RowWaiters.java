@@ -42,6 +42,20 @@ public final class RowWaiters {
         awakenedCalls[getSlot(awakenedCallCount++)] = call;
     }
 
+    /** Reports that one group of each call has been answered, and wakes the calls that await no other. */
+    void recordAnswers(RowWaiter[] calls, int callCount) {
+        for (int index = 0; index < callCount; index++) {
+            RowWaiter call = calls[index];
+            call.pendingGroupCount = Math.max(0, call.pendingGroupCount - 1);
+        }
+        // A separate loop, because its mispredicted branches would keep the cache misses from overlapping.
+        for (int index = 0; index < callCount; index++) {
+            if (calls[index].pendingGroupCount == 0) {
+                wakeCall(calls[index]);
+            }
+        }
+    }
+
     /** Copies in bulk, because the type check of a single array store would read each call, which is a cache miss. */
     void wakeCalls(RowWaiter[] calls, int callCount) {
         while (awakenedCallCount + callCount > awakenedCalls.length) {

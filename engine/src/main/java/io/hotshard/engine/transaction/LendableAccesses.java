@@ -6,7 +6,6 @@ import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
-import io.hotshard.protocol.Frames;
 import java.util.stream.IntStream;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
@@ -49,9 +48,9 @@ public final class LendableAccesses {
         return hasMissingRows;
     }
 
-    /** Returns whether there are touched rows, and one other shard owns them all. */
-    public boolean hasSoleRemoteOwner() {
-        return !isEmpty() && loans.findSoleOwnerShardId(getKeys()) != Frames.NO_SHARD;
+    /** Returns whether another shard owns a touched row. */
+    public boolean hasRemoteRow() {
+        return !isEmpty() && loans.hasRemoteKey(getKeys());
     }
 
     /** Returns false only if every borrowed row can grow. */
