@@ -16,7 +16,14 @@ final class LockstepThread implements AutoCloseable {
 
     private volatile @Nullable Runnable pendingAction;
 
+    /** Polling the Thread object instead would slow each execution of a jar, which writes its context class loader. */
+    private volatile boolean hasFailed;
+
     LockstepThread() {
+        thread.setUncaughtExceptionHandler((failedThread, error) -> {
+            failedThread.getThreadGroup().uncaughtException(failedThread, error);
+            hasFailed = true;
+        });
         thread.setDaemon(true);
         thread.start();
     }
@@ -25,7 +32,7 @@ final class LockstepThread implements AutoCloseable {
         pendingAction = action;
         LockSupport.unpark(thread);
         while (pendingAction != null) {
-            if (!thread.isAlive()) {
+            if (hasFailed) {
                 throw new IllegalStateException("thread=" + thread.getName() + " has failed");
             }
             Thread.onSpinWait();
