@@ -252,7 +252,8 @@ One connection carries both directions. With one per direction, each TCP acknowl
 Either side may dial, so a restarted node is connected at once; if both did, both use that of the lower node ID.
 
 Half-open connections are left to the kernel (`TCP_USER_TIMEOUT` of 3 s, and keep-alive when idle). Pings of our own
-would add packets and a frame type, and elections do not wait for either.
+would add packets and a frame type, and elections do not wait for either. That
+[failed behind a proxy](../bugs/network/dead-connection-behind-proxy.md), so nodes now acknowledge frames themselves.
 
 ## Disks
 

@@ -25,5 +25,9 @@ public enum FrameType {
     /** {@link RelayFrame}, between two nodes or between a client and a node. */
     RELAY,
     /** Between an administrator and any replica: a ChangeMessage of the change feed. */
-    CHANGES
+    CHANGES,
+    /** Tests an idle connection between two nodes. No body. */
+    KEEP_ALIVE,
+    /** A node has received bytes on this connection, and has nothing else to send. No body. */
+    ACKNOWLEDGEMENT
 }

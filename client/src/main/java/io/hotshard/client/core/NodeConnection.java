@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.transport.ResponseDeadline;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * sent only when it is ready, so a node that is down or refuses the token never makes an outcome unknown.
  */
 final class NodeConnection implements ReplicaNode {
-    /** How long a node can leave a frame unacknowledged, while it sends nothing else. */
-    static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** The longest pause within a frame on a link that is only slow. It allows for a retransmission. */
     private static final long MAX_FRAME_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
@@ -43,7 +42,7 @@ final class NodeConnection implements ReplicaNode {
     private int failureCount;
     private @Nullable String lastFailure;
     private long reconnectTimeNs;
-    private long responseDeadlineNs = Long.MAX_VALUE;
+    private final ResponseDeadline responseDeadline = new ResponseDeadline();
     private long relayRetryTimeNs = Long.MIN_VALUE;
     private long receivingUntilNs = Long.MIN_VALUE;
     /** The time of the first read of the incomplete frame, or Long.MAX_VALUE. */
@@ -160,10 +159,10 @@ final class NodeConnection implements ReplicaNode {
 
     /** Closes the connection if a response is overdue. Returns when to check again. */
     long checkResponseDeadline(long nowNs) {
-        if (nowNs >= responseDeadlineNs) {
-            closeConnection("no response in " + TimeUnit.NANOSECONDS.toMillis(RESPONSE_TIMEOUT_NS) + " ms");
+        if (responseDeadline.hasExpired(nowNs)) {
+            closeConnection(ResponseDeadline.EXPIRY_REASON);
         }
-        return responseDeadlineNs;
+        return responseDeadline.getDeadlineNs();
     }
 
     void closeConnection(String reason) {
@@ -178,7 +177,7 @@ final class NodeConnection implements ReplicaNode {
         frameStartNs = Long.MAX_VALUE;
         ready = false;
         directoryRequested = false;
-        responseDeadlineNs = Long.MAX_VALUE;
+        responseDeadline.endWait();
         lastFailure = reason;
         reconnectTimeNs = pool.drawReconnectTimeNs(++failureCount);
         CallTable lostCalls = calls;
@@ -187,8 +186,8 @@ final class NodeConnection implements ReplicaNode {
     }
 
     private void expectResponse(long nowNs) {
-        responseDeadlineNs = Math.min(responseDeadlineNs, nowNs + RESPONSE_TIMEOUT_NS);
-        pool.scheduleCheck(responseDeadlineNs);
+        responseDeadline.expectResponse(nowNs);
+        pool.scheduleCheck(responseDeadline.getDeadlineNs());
     }
 
     private void extendReceiving(long nowNs) {
@@ -197,7 +196,7 @@ final class NodeConnection implements ReplicaNode {
     }
 
     private void handleFrame(byte[] frame) {
-        responseDeadlineNs = Long.MAX_VALUE;
+        responseDeadline.endWait();
         if (frameStartNs != Long.MAX_VALUE) {
             extendReceiving(pool.getMonotonicNs());
             frameStartNs = Long.MAX_VALUE;
@@ -246,7 +245,7 @@ final class NodeConnection implements ReplicaNode {
                 long nowNs = pool.getMonotonicNs();
                 frameStartNs = Math.min(frameStartNs, nowNs);
                 extendReceiving(nowNs);
-                responseDeadlineNs = Math.max(responseDeadlineNs, nowNs + RESPONSE_TIMEOUT_NS);
+                responseDeadline.recordPartialFrame(nowNs);
             }
         }
 

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
@@ -34,6 +35,7 @@ final class Connection implements ClientConnection {
     private final SocketChannel channel;
     private final NodeLoop loop;
     private final ChannelFutureListener failureListener = this::handleWriteEnd;
+    private final KeepAliveMonitor keepAlive = new KeepAliveMonitor();
     private boolean flushScheduled;
     private final AtomicBoolean readingPaused = new AtomicBoolean();
     /** Null until the other side has authenticated as a client. */
@@ -50,6 +52,11 @@ final class Connection implements ClientConnection {
     SocketChannel getChannel() {
         return channel;
     }
+
+    /** Used only for a peer. Loop thread only. */
+ KeepAliveMonitor getKeepAlive() {
+ return keepAlive;
+ }
 
     /** Charges every later frame to limit. */
     void joinLimit(UnsentByteLimit limit) {
@@ -197,6 +204,7 @@ final class Connection implements ClientConnection {
         if (!closing && channel.isActive()) {
             int frameBytes = Frames.countBytes(parts);
             peerAccount.addBytes(frameBytes);
+ keepAlive.recordSentFrame();
             channel.write(parts).addListener((ChannelFutureListener) write -> {
                 peerAccount.addBytes(-frameBytes);
                 handleWriteEnd(write);

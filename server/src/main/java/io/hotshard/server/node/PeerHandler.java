@@ -1,5 +1,8 @@
 package io.hotshard.server.node;
 
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.transport.ResponseDeadline;
+import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.CallError;
@@ -7,10 +10,11 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.netty.channel.ChannelHandlerContext;
 
-/** Receives the frames of one authenticated connection to a peer. */
+/** Receives the frames of one authenticated connection to a peer, and closes it if the peer stops responding. */
 final class PeerHandler extends FrameHandler {
     private final PeerLink link;
     private final FrameDispatcher dispatcher;
+    private boolean hasReadFrame;
     private String closeReason = "the connection closed";
 
     PeerHandler(Connection connection, PeerLink link, FrameDispatcher dispatcher) {
@@ -26,6 +30,45 @@ final class PeerHandler extends FrameHandler {
 
     @Override
     void handleFrame(FrameType type, byte[] frame) {
+        hasReadFrame = true;
+        if (type == FrameType.ACKNOWLEDGEMENT) {
+            connection.getKeepAlive().recordAcknowledgement();
+            return;
+        }
+        connection.getKeepAlive().recordReceivedFrame();
+        if (type != FrameType.KEEP_ALIVE) {
+            dispatchFrame(type, frame);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!hasReadFrame) {
+            connection.getKeepAlive().recordPartialFrame();
+        }
+        hasReadFrame = false;
+    }
+
+    /** See {@link KeepAliveMonitor#checkConnection}. */
+    void checkConnection() {
+        switch (connection.getKeepAlive().checkConnection()) {
+            case NONE -> {}
+            case SEND_ACKNOWLEDGEMENT -> sendEmptyFrame(FrameType.ACKNOWLEDGEMENT);
+            case SEND_PROBE -> sendEmptyFrame(FrameType.KEEP_ALIVE);
+            case CLOSE -> {
+                closeReason = ResponseDeadline.EXPIRY_REASON;
+                connection.closeNow();
+            }
+        }
+    }
+
+    private void sendEmptyFrame(FrameType type) {
+        ByteWriter frame = new ByteWriter();
+        Frames.writeHeader(frame, type, Frames.NO_SHARD);
+        connection.sendFrame(frame.toByteArray());
+    }
+
+    private void dispatchFrame(FrameType type, byte[] frame) {
         link.countFrame();
         if (link.isPartitioned()) {
             return;

@@ -126,6 +126,17 @@ final class PeerLink {
         return dialed != null || accepted != null;
     }
 
+    void checkConnections() {
+        checkConnection(dialed);
+        checkConnection(accepted);
+    }
+
+    private static void checkConnection(@Nullable Connection connection) {
+        if (connection != null && connection.getChannel().pipeline().last() instanceof PeerHandler handler) {
+            handler.checkConnection();
+        }
+    }
+
     /** Counts a frame in either direction. */
     void countFrame() {
         frameCount++;

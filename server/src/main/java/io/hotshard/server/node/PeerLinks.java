@@ -1,5 +1,8 @@
 package io.hotshard.server.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
@@ -52,6 +55,8 @@ final class PeerLinks implements NodeTransport {
     private final Logger logger;
     /** Indexed by node ID, and filled on demand by the peer loop. */
     private final AtomicReferenceArray<@Nullable PeerLink> links = new AtomicReferenceArray<>(NodeRecord.MAX_COUNT);
+    /** The same links, for the peer loop only. */
+    private final List<PeerLink> createdLinks = new ArrayList<>();
     /** Completes on the peer loop once the links have their addresses. */
     private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
@@ -74,6 +79,13 @@ final class PeerLinks implements NodeTransport {
                 dispatcher,
                 new PeerSendLimit(() -> budget.getLimitBytes(SocketPool.PEER_SENDS)),
                 budget.getLimitBytes(HeapPool.OUTGOING_PEER_FRAMES));
+        loop.execute(this::checkConnections);
+    }
+
+    /** One timer serves all links, so that the loop's wake-ups do not grow with their number. */
+    private void checkConnections() {
+        var _ = loop.getEventLoop().schedule(this::checkConnections, KeepAliveMonitor.CHECK_INTERVAL_NS, TimeUnit.NANOSECONDS);
+        createdLinks.forEach(PeerLink::checkConnections);
     }
 
     /**
@@ -104,7 +116,7 @@ final class PeerLinks implements NodeTransport {
         });
     }
 
-    /** Keep-alive probes close an idle connection whose packets are dropped. */
+    /** {@link KeepAliveMonitor} closes a connection whose packets are dropped. */
     List<Integer> listConnectedNodeIds() {
         return IntStream.range(0, links.length())
                 .mapToObj(links::get)
@@ -232,6 +244,7 @@ final class PeerLinks implements NodeTransport {
                     PeerLink.IDLE_CHECK_INTERVAL_MS,
                     logger);
             links.set(peerNodeId, link);
+ createdLinks.add(link);
         }
         return link;
     }

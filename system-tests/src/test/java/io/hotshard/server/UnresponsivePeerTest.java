@@ -1,0 +1,44 @@
+package io.hotshard.server;
+
+import io.hotshard.server.config.Transport;
+import io.hotshard.protocol.NodeIdentity;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import io.hotshard.protocol.Hello;
+import io.hotshard.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test stands for node 1 behind a proxy, which keeps accepting bytes after its own connection has died. */
+final class UnresponsivePeerTest {
+    @Test
+    void replacesConnectionThatOnlyAcceptsBytes(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of())) {
+            NodeConfig config = cluster.getNodeDirectory(1).readConfig();
+            try (ServerSocket listener = new ServerSocket(config.getAddress().port(), 0, InetAddress.getLoopbackAddress())) {
+                listener.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+                cluster.startNode(0);
+                Socket connection = listener.accept();
+                try (FrameSocket socket = new FrameSocket(connection)) {
+                    socket.receiveFrame();
+                    NodeIdentity dialer = new NodeIdentity(cluster.file.clusterId(), 0);
+                    socket.sendFrame(new Hello(dialer, 1, 7, false, config.credentials().nodeSecret()).encodeFrame());
+
+                    assertTimeoutPreemptively(TestCluster.TIMEOUT, () -> connection.getInputStream().transferTo(OutputStream.nullOutputStream()));
+                }
+
+                try (FrameSocket replacement = new FrameSocket(listener.accept())) {
+                    assertEquals(0, Hello.decodeFrame(replacement.receiveFrame()).nodeId());
+                }
+            }
+        }
+    }
+}
