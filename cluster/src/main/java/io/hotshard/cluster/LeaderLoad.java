@@ -29,6 +29,16 @@ final class LeaderLoad {
         return otherCallsPerSecond >= MIN_COMPETING_CALLS_PER_SECOND / (contended ? 2 : 1) ? otherCallsPerSecond : 0;
     }
 
+    /**
+     * Returns the most calls per second that other leaders may have on a thread with capacityRatio times this one's capacity,
+     * so that this leader gains by moving there, and no busier leader displaces it.
+     */
+    long computeMaxCompetingRate(double capacityRatio) {
+        long competingRate = getCompetingCallsPerSecond();
+        long spareRate = (long) (capacityRatio * (callsPerSecond + competingRate)) - callsPerSecond;
+        return Math.max(competingRate, Math.min(spareRate, callsPerSecond));
+    }
+
     /** replyCount is the total since the replica opened. */
     void updateRate(long replyCount, long nowNs) {
         long elapsedNs = Math.max(1, nowNs - lastUpdateNs);

@@ -3,13 +3,20 @@ package io.hotshard.cluster;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Hands leadership away before a shutdown, from a full disk, from an outdated application or from a thread that a
- * hot shard needs, and back to the preferred replica in a quiet period.
+ * Hands leadership away before a shutdown, from a full disk, from an outdated application, from a slow CPU or from a
+ * thread that a hot shard needs, and back to the preferred replica in a quiet period.
  */
 final class LeadershipPolicy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipPolicy.class);
+
     private static final long CHECK_INTERVAL_NS = 250_000_000;
     /** A new leader has the backlog of an outage, so it measures its load early, and the others leave its thread. */
     private static final long FIRST_CHECK_DELAY_NS = 50_000_000;
@@ -28,6 +35,7 @@ final class LeadershipPolicy {
      */
     private static final long REORDER_TIMEOUT_NS = 90_000_000_000L;
 
+    private final int shardId;
     private final ShardEngine engine;
     private final Replica replica;
     private final ResourceMonitor resources;
@@ -35,6 +43,7 @@ final class LeadershipPolicy {
     private int preferredNodeId;
     private long reorderDeadlineNs = Long.MIN_VALUE;
     private BooleanSupplier warmingUp = () -> false;
+    private SlowLeaderDetector speeds = new SlowLeaderDetector(() -> 0, 0);
     private boolean draining;
     private boolean wasServing;
     private boolean hadBusierLeader;
@@ -43,7 +52,8 @@ final class LeadershipPolicy {
     private long lastLoggedBytes;
     private long servingSinceNs;
 
-    LeadershipPolicy(ShardEngine engine, ResourceMonitor resources, LeaderLoad load) {
+    LeadershipPolicy(int shardId, ShardEngine engine, ResourceMonitor resources, LeaderLoad load) {
+        this.shardId = shardId;
         this.engine = engine;
         this.replica = engine.getReplica();
         this.resources = resources;
@@ -53,6 +63,10 @@ final class LeadershipPolicy {
 
     void watchWarmUp(BooleanSupplier warmingUp) {
         this.warmingUp = warmingUp;
+    }
+
+    void watchCpuSpeed(IntSupplier cpuSpeed, int slowLeaderPercent) {
+        speeds = new SlowLeaderDetector(cpuSpeed, slowLeaderPercent);
     }
 
     void startDraining() {
@@ -95,6 +109,8 @@ final class LeadershipPolicy {
             load.clearRate();
         }
         replica.setCompetingLoad(load.getCompetingCallsPerSecond());
+        replica.setCpuSpeed(speeds.getReportedSpeed(nowNs));
+        speeds.addSample(engine.isServing() ? replica.getStatus().followers() : List.of(), nowNs);
         hadBusierLeader = load.hasBusierLeader();
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
@@ -104,9 +120,27 @@ final class LeadershipPolicy {
         long servingNs = nowNs - servingSinceNs;
         if (!electable || (resources.isOwnDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
-        } else if (canMove(nowNs)) {
+        } else if (canMove(nowNs) && !moveToFasterNode(nowNs)) {
             moveToBetterNode(quiet, nowNs);
         }
+    }
+
+    /** Returns whether a transfer has started. An idle shard moves too, so that a sale starts on a fast node. */
+    private boolean moveToFasterNode(long nowNs) {
+        for (FollowerStatus follower : speeds.listFasterFollowers(nowNs)) {
+            long maxLoad = load.computeMaxCompetingRate(speeds.computeCapacityRatio(follower));
+            if (replica.transferLeadership(follower.nodeId(), maxLoad)) {
+                speeds.recordTransfer(nowNs);
+                LOGGER.warn(
+                        "shardId={} hands leadership to nodeId={}, whose cpuSpeed={} exceeds this node's cpuSpeed={}",
+                        shardId,
+                        follower.nodeId(),
+                        follower.cpuSpeed(),
+                        speeds.getReportedSpeed(nowNs));
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -116,13 +150,13 @@ final class LeadershipPolicy {
     private void moveToBetterNode(boolean quiet, long nowNs) {
         long competingLoad = load.getCompetingCallsPerSecond();
         boolean isPreferred = replica.getLeaderNodeId() == preferredNodeId;
-        if (!isPreferred && nowNs < reorderDeadlineNs) {
+        if (!isPreferred && nowNs < reorderDeadlineNs && !speeds.isFollowerSlow(preferredNodeId)) {
             replica.transferLeadership(preferredNodeId);
-        } else if (!isPreferred && quiet) {
+        } else if (!isPreferred && quiet && speeds.canReturnLeadership(preferredNodeId)) {
             replica.transferLeadership(preferredNodeId, competingLoad);
         }
         if (load.hasBusierLeader()) {
-            replica.transferLeadership(Frames.NO_NODE, competingLoad / 2);
+            speeds.listAdequateNodeIds().forEach(nodeId -> replica.transferLeadership(nodeId, competingLoad / 2));
         }
     }
 

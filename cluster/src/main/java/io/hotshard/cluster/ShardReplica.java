@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +162,7 @@ public final class ShardReplica implements AutoCloseable {
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
         this.changes =
                 new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
-        this.leadership = new LeadershipPolicy(engine, resources, load);
+        this.leadership = new LeadershipPolicy(shardId, engine, resources, load);
         this.logCacheHeap = environment.heapBudget().openAccount(HeapPool.LOG_CACHES);
     }
 
@@ -390,6 +391,11 @@ public final class ShardReplica implements AutoCloseable {
     /** Leaves leadership to other replicas, if any can take it, for as long as warmingUp returns true. */
     public void watchWarmUp(BooleanSupplier warmingUp) {
         leadership.watchWarmUp(warmingUp);
+    }
+
+    /** Hands leadership to a follower whose node is slowLeaderPercent faster than cpuSpeed, unless either is 0. */
+    public void watchCpuSpeed(IntSupplier cpuSpeed, int slowLeaderPercent) {
+        leadership.watchCpuSpeed(cpuSpeed, slowLeaderPercent);
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */

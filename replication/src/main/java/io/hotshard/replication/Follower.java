@@ -339,7 +339,8 @@ final class Follower implements Role {
                 context.getDiscardState(),
                 context.diskLatency.isDiskSlow(),
                 frameAssembler.getLastSequence(),
-                context.getCompetingLoad());
+                context.getCompetingLoad(),
+                context.getCpuSpeed());
     }
 
     @Override

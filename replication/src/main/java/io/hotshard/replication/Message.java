@@ -117,7 +117,8 @@ sealed interface Message {
             DiscardState discardState,
             boolean diskSlow,
             long fragmentSequence,
-            long competingLoad)
+            long competingLoad,
+            int cpuSpeed)
             implements Message {}
 
     /** How many chunks of a checkpoint a follower has received in order, and how many of those it has written. */

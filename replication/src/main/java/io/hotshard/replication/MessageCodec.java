@@ -329,6 +329,7 @@ final class MessageCodec {
         writer.writeBoolean(response.diskSlow());
         writer.writeLong(response.fragmentSequence());
         writer.writeLong(response.competingLoad());
+        writer.writeInt(response.cpuSpeed());
     }
 
     private static AppendResponse readAppendResponse(ByteReader reader, Header header) {
@@ -351,7 +352,8 @@ final class MessageCodec {
                 reader.readEnum(DISCARD_STATES),
                 reader.readBoolean(),
                 readCounter(reader),
-                readCounter(reader));
+                readCounter(reader),
+                reader.readInt());
     }
 
     private static void writePosition(ByteWriter writer, LogPosition position) {

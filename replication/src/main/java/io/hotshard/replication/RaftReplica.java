@@ -460,6 +460,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setCpuSpeed(int speed) {
+        context.setCpuSpeed(speed);
+    }
+
+    @Override
     public void setCompetingLoad(long load) {
         context.setCompetingLoad(load);
     }

@@ -132,6 +132,9 @@ public interface Replica {
      */
     void setCompetingLoad(long load);
 
+    /** Sets the {@link ReplicaStatus.FollowerStatus#cpuSpeed} that this replica reports to its leader. */
+    void setCpuSpeed(int speed);
+
     /** Sets what this replica reports to its leader. It keeps accepting entries. */
     void setOutOfMemory(boolean outOfMemory);
 

@@ -56,6 +56,7 @@ final class ReplicaContext {
     private boolean lastResort;
     private long readErrorDeadlineNs = Long.MIN_VALUE;
     private long competingLoad;
+    private int cpuSpeed;
     private boolean outOfMemory;
     private boolean nearlyFull;
     private DiskState diskState = DiskState.AVAILABLE;
@@ -476,6 +477,14 @@ final class ReplicaContext {
 
     ExpiryFloor getExpiryFloor() {
         return expiryFloor;
+    }
+
+    void setCpuSpeed(int cpuSpeed) {
+        this.cpuSpeed = cpuSpeed;
+    }
+
+    int getCpuSpeed() {
+        return cpuSpeed;
     }
 
     void setCompetingLoad(long competingLoad) {

@@ -43,6 +43,7 @@ public record ReplicaStatus(
         ARBITER
     }
 
-    /** The leader's view of a follower. */
-    public record FollowerStatus(int nodeId, boolean reachable, boolean verified, boolean caughtUp, long lagEntries) {}
+    /** The leader's view of a follower. cpuSpeed is how fast that would be as a leader, or 0 if unknown. */
+    public record FollowerStatus(
+            int nodeId, boolean reachable, boolean verified, boolean caughtUp, long lagEntries, int cpuSpeed) {}
 }

@@ -56,6 +56,7 @@ final class Replicator {
     private boolean outOfMemory;
     private boolean nearlyFull;
     private long competingLoad;
+    private int cpuSpeed;
     private DiskState diskState = DiskState.AVAILABLE;
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
     private boolean freeingSpace;
@@ -300,7 +301,8 @@ final class Replicator {
     FollowerStatus getStatus() {
         // A follower that has acknowledged nothing is only known to lack this leader's entries.
         long heldIndex = durableIndex == 0 && checkpointSender == null ? termStartIndex - 1 : durableIndex;
-        return new FollowerStatus(nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex);
+        return new FollowerStatus(
+                nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex, cpuSpeed);
     }
 
     /** Returns whether the follower is reachable, and had all checkpointed entries within FULL_DISK_RETENTION_NS. */
@@ -366,6 +368,7 @@ final class Replicator {
             outOfMemory = response.outOfMemory();
             nearlyFull = response.nearlyFull();
             competingLoad = response.competingLoad();
+            cpuSpeed = response.cpuSpeed();
             diskState = response.diskState();
             entrySpaceBytes = response.entrySpaceBytes();
             freeingSpace = response.freeingSpace();

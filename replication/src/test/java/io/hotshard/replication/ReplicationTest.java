@@ -307,6 +307,7 @@ final class ReplicationTest {
                         DiscardState.NONE,
                         false,
                         0,
+                        0,
                         0));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();

@@ -88,6 +88,18 @@ final class Metrics {
                     certificateExpiry.getEpochSecond());
         }
         addNodeGauge("warming_up", "1 until the node has compiled its request paths", status.warmingUp() ? 1 : 0);
+        addNodeGauge(
+                "cpu_speed",
+                "The approximate MHz that an event loop can get",
+                status.cpu().speed());
+        addNodeGauge(
+                "cpu_stolen_percent",
+                "The CPU time that the hypervisor withholds",
+                status.cpu().stolenPercent());
+        addNodeGauge(
+                "cpu_contended_percent",
+                "The time that other processes or a quota keep an event loop waiting",
+                status.cpu().contendedPercent());
         addNodeGauge("application_version", "The version that the node's shards run", status.applicationVersion());
         addNodeGauge(
                 "quarantined_functions",

@@ -59,8 +59,17 @@ public final class TestCluster implements AutoCloseable {
             Map<String, Long> overrides,
             Path jarFile)
             throws IOException {
-        Map<String, Long> settings = new HashMap<>(
-                Map.of("warmUpMs", 0L, "eventLoopCount", 1L, "logSegmentBytes", 1L << 18, "faultInjection", 1L));
+        Map<String, Long> settings = new HashMap<>(Map.of(
+                "warmUpMs",
+                0L,
+                "eventLoopCount",
+                1L,
+                "logSegmentBytes",
+                1L << 18,
+                "faultInjection",
+                1L,
+                "slowLeaderPercent",
+                0L));
         settings.putAll(overrides);
         List<NodeAddress> addresses =
                 LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(nodeCount), nodeCount).stream()

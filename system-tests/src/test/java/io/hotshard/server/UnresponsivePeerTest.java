@@ -1,12 +1,12 @@
 package io.hotshard.server;
 
-import io.hotshard.server.config.Transport;
-import io.hotshard.protocol.NodeIdentity;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -23,22 +23,34 @@ final class UnresponsivePeerTest {
     void replacesConnectionThatOnlyAcceptsBytes(@TempDir Path directory) throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of())) {
             NodeConfig config = cluster.getNodeDirectory(1).readConfig();
-            try (ServerSocket listener = new ServerSocket(config.getAddress().port(), 0, InetAddress.getLoopbackAddress())) {
+            try (ServerSocket listener =
+                    new ServerSocket(config.getAddress().port(), 0, InetAddress.getLoopbackAddress())) {
                 listener.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
                 cluster.startNode(0);
-                Socket connection = listener.accept();
+                Socket connection = acceptPeer(listener);
                 try (FrameSocket socket = new FrameSocket(connection)) {
-                    socket.receiveFrame();
                     NodeIdentity dialer = new NodeIdentity(cluster.file.clusterId(), 0);
-                    socket.sendFrame(new Hello(dialer, 1, 7, false, config.credentials().nodeSecret()).encodeFrame());
+                    socket.sendFrame(
+                            new Hello(dialer, 1, 7, false, config.credentials().nodeSecret()).encodeFrame());
 
-                    assertTimeoutPreemptively(TestCluster.TIMEOUT, () -> connection.getInputStream().transferTo(OutputStream.nullOutputStream()));
+                    assertTimeoutPreemptively(
+                            TestCluster.TIMEOUT,
+                            () -> connection.getInputStream().transferTo(OutputStream.nullOutputStream()));
                 }
 
-                try (FrameSocket replacement = new FrameSocket(listener.accept())) {
-                    assertEquals(0, Hello.decodeFrame(replacement.receiveFrame()).nodeId());
-                }
+                assertDoesNotThrow(() -> acceptPeer(listener).close());
             }
+        }
+    }
+
+    /** Reads the HELLO of node 0, and skips the connections of its HTTP front end. */
+    private static Socket acceptPeer(ServerSocket listener) throws IOException {
+        while (true) {
+            Socket connection = listener.accept();
+            if (Hello.decodeFrame(new FrameSocket(connection).receiveFrame()).nodeId() == 0) {
+                return connection;
+            }
+            connection.close();
         }
     }
 }

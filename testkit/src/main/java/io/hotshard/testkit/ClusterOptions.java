@@ -190,7 +190,8 @@ public record ClusterOptions(
                 initialState,
                 shardOptions,
                 controlPlane == null ? ControlOptions.createDefault(rowMemoryBytes) : controlPlane.options(),
-                relayFramesPerSecond > 0 ? relayFramesPerSecond : Integer.MAX_VALUE);
+                relayFramesPerSecond > 0 ? relayFramesPerSecond : Integer.MAX_VALUE,
+                NodeOptions.DEFAULT_SLOW_LEADER_PERCENT);
     }
 
     /** Adds nodes that can serve as relays, and doubles the shards and the clients. */

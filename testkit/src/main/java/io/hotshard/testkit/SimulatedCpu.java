@@ -16,6 +16,10 @@ final class SimulatedCpu {
     /** Under contention the network stack gets this many times the process's share. */
     private static final int NETWORK_WEIGHT = 3;
 
+    private static final int NOMINAL_SPEED = 3_000;
+    /** The time that a server needs to measure a change of its speed. */
+    private static final long SPEED_MEASUREMENT_NS = 1_250 * EventQueue.MS;
+
     private static final int MIN_STALL_MS = 10;
     private static final int MAX_STALL_MS = 100;
 
@@ -59,7 +63,10 @@ final class SimulatedCpu {
     private final RunQueue processQueue = new RunQueue();
     private CpuCosts costs = CpuCosts.NONE;
     private boolean limited;
+    private int costFactor = 1;
     private int slowdown = 1;
+    private int previousSpeed = NOMINAL_SPEED;
+    private long measurementEndNs = Long.MIN_VALUE;
     private boolean quantumScheduled;
     private long busyUntilNs;
     /** How far the network stack is ahead of its share. */
@@ -83,9 +90,22 @@ final class SimulatedCpu {
         scheduleStall(random);
     }
 
-    /** Makes all work take factor times as long. */
+    /** Makes all work take factor times as long, without a change of the CPU's speed. */
+    void setCostFactor(int factor) {
+        costFactor = factor;
+    }
+
+    /** Divides the CPU's nominal speed by factor. */
     void setSlowdown(int factor) {
-        slowdown = factor;
+        if (factor != slowdown) {
+            previousSpeed = getMeasuredSpeed();
+            measurementEndNs = events.getMonotonicNs() + SPEED_MEASUREMENT_NS;
+            slowdown = factor;
+        }
+    }
+
+    int getMeasuredSpeed() {
+        return events.getMonotonicNs() < measurementEndNs ? previousSpeed : NOMINAL_SPEED / slowdown;
     }
 
     /** Returns the true time as the machine sees it, which advances within a task as that is charged for its work. */
@@ -189,8 +209,9 @@ final class SimulatedCpu {
     }
 
     private void chargeTime(long costNs) {
-        busyNs += slowdown * costNs;
-        busyUntilNs = getTimeNs() + slowdown * costNs;
+        long durationNs = costNs * costFactor * slowdown;
+        busyNs += durationNs;
+        busyUntilNs = getTimeNs() + durationNs;
     }
 
     private void scheduleStall(RandomGenerator random) {

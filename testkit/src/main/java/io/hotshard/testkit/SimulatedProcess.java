@@ -141,6 +141,11 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
     }
 
     @Override
+    public int getCpuSpeed() {
+        return node.getCpu().getMeasuredSpeed();
+    }
+
+    @Override
     public int measureBusyPercent() {
         long elapsedNs = Math.max(1, events.getMonotonicNs() - busySampleTimeNs);
         busySampleTimeNs = events.getMonotonicNs();

@@ -76,6 +76,10 @@ final class CrowdScenario implements AutoCloseable {
         cluster.getNodes().forEach(node -> node.getCpu().setCosts(costs, stallRandom.split()));
     }
 
+    SimulatedShard getHotShard() {
+        return hotShard;
+    }
+
     /** Returns the node that led the hot shard at the start. */
     SimulatedNode getHotNode() {
         return hotNode;

@@ -110,7 +110,7 @@ final class CrowdTest {
         Map<Step, CrowdReport> reportsByStep = new EnumMap<>(Step.class);
         try (CrowdScenario scenario = new CrowdScenario(SEED, crowd)) {
             for (Step step : Step.values()) {
-                scenario.getHotNode().getCpu().setSlowdown(step.leaderSlowdown);
+                scenario.getHotNode().getCpu().setCostFactor(step.leaderSlowdown);
                 reportsByStep.put(step, scenario.runLoad(step.loadFactor, step.secondCount));
             }
             scenario.auditOrders();

@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.TicketingScenario.awaitMaxLatencyMs;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.ticketing.Balance;
@@ -95,6 +96,15 @@ final class LeaderThreadTest {
         runDeposits(750, 0, 12, 12, 0);
         runDeposits(1_000, 20, 12, 12, 1);
         assertEquals(startTermSum, sumTerms());
+    }
+
+    @Test
+    void movesHotShardFromSlowNodeToOneThatLeadsLighterShard() {
+        scenario.cluster.getNodes().getFirst().getCpu().setSlowdown(3);
+
+        runDeposits(3_500, 8, 4, 4, 0);
+
+        assertFalse(getLeaderNodeIds().subList(0, 3).contains(0), "leaderNodeIds=" + getLeaderNodeIds());
     }
 
     private void runDeposits(int durationMs, int... callsPerMsByShardId) {

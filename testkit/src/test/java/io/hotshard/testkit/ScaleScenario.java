@@ -132,7 +132,7 @@ final class ScaleScenario implements AutoCloseable {
     /** Makes node factor times slower than other machines of its kind. */
     void setSlowdown(SimulatedNode node, int factor) {
         boolean reserved = control.getState().getNode(node.getNodeId()).reserved();
-        node.getCpu().setSlowdown(reserved ? factor : factor * ONE_CORE_SLOWDOWN);
+        node.getCpu().setCostFactor(reserved ? factor : factor * ONE_CORE_SLOWDOWN);
     }
 
     /** Does what 'hotshard isolate' does. */

@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.transport.ResponseDeadline;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
@@ -10,6 +9,7 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.transport.ReplicaNode;
+import io.hotshard.transport.ResponseDeadline;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

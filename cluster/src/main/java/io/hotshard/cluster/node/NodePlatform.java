@@ -43,6 +43,9 @@ public interface NodePlatform {
     /** See {@link NodeHost#measureBusyPercent}. */
     int measureBusyPercent();
 
+    /** Returns the approximate MHz that a thread can get whatever the node's own load, or 0 if unknown. Any thread. */
+    int getCpuSpeed();
+
     /** See {@link ShardEnvironment#decoderThread}. Any thread. */
     @Nullable
     Consumer<Runnable> findDecoderThread();

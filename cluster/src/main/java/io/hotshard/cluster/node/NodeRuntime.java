@@ -267,6 +267,7 @@ public final class NodeRuntime implements NodeHost {
         if (shardId != DirectoryShard.SHARD_ID) {
             replica.joinMemoryBudget(rowBudget);
         }
+        replica.watchCpuSpeed(platform::getCpuSpeed, options.slowLeaderPercent());
         return replica;
     }
 

@@ -23,6 +23,7 @@ public record NodeStatus(
         long directoryVersion,
         long applicationVersion,
         boolean warmingUp,
+        CpuStatus cpu,
         int clientConnectionCount,
         List<Integer> connectedNodeIds,
         List<Integer> relayNodeIds,

@@ -3,6 +3,7 @@ package io.hotshard.server.config;
 import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.node.NodeOptions;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +39,7 @@ public enum Setting {
     HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),
     ISOLATION_DELAY_MS("isolationDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::isolationDelayMs)),
     RELAY_FRAMES_PER_SECOND("relayFramesPerSecond", 1, Integer.MAX_VALUE, () -> RelayRouter.DEFAULT_FRAMES_PER_SECOND),
+    SLOW_LEADER_PERCENT("slowLeaderPercent", 0, 1_000, () -> NodeOptions.DEFAULT_SLOW_LEADER_PERCENT),
     HOT_BORROWER_ROWS_PER_SECOND(
             "hotBorrowerRowsPerSecond", 1, Integer.MAX_VALUE, fromShard(ShardOptions::hotBorrowerRowsPerSecond)),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));

@@ -1,6 +1,5 @@
 package io.hotshard.server.node;
 
-import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
@@ -10,6 +9,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.server.net.UnsentByteLimit;
+import io.hotshard.transport.KeepAliveMonitor;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.SocketChannel;
@@ -54,9 +54,9 @@ final class Connection implements ClientConnection {
     }
 
     /** Used only for a peer. Loop thread only. */
- KeepAliveMonitor getKeepAlive() {
- return keepAlive;
- }
+    KeepAliveMonitor getKeepAlive() {
+        return keepAlive;
+    }
 
     /** Charges every later frame to limit. */
     void joinLimit(UnsentByteLimit limit) {
@@ -204,7 +204,7 @@ final class Connection implements ClientConnection {
         if (!closing && channel.isActive()) {
             int frameBytes = Frames.countBytes(parts);
             peerAccount.addBytes(frameBytes);
- keepAlive.recordSentFrame();
+            keepAlive.recordSentFrame();
             channel.write(parts).addListener((ChannelFutureListener) write -> {
                 peerAccount.addBytes(-frameBytes);
                 handleWriteEnd(write);

@@ -106,6 +106,7 @@ public final class Node implements AutoCloseable {
         try {
             node.listeners.bindPort(config.getAddress().port(), node.authenticator::acceptChannel);
         } catch (RuntimeException e) {
+            node.platform.getSpeedMeter().close();
             node.loops.stopLoops();
             throw e;
         }
@@ -300,6 +301,7 @@ public final class Node implements AutoCloseable {
                 state.getVersion(),
                 catalog.getVersion(),
                 warmingUp.getAsBoolean(),
+                platform.getSpeedMeter().getStatus(),
                 authenticator.getClientCount(),
                 peers.listConnectedNodeIds(),
                 runtime.getDispatcher().getRelay().getRelayNodeIds(),

@@ -34,6 +34,10 @@ final class NodeLoops {
         clientGroup = createGroup(clientLoops);
     }
 
+    List<NodeLoop> getLoops() {
+        return loops;
+    }
+
     NodeLoop getPeerLoop() {
         return loops.size() == 2 ? loops.getLast() : loops.getFirst();
     }

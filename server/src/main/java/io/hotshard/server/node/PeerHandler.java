@@ -1,13 +1,13 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.transport.ResponseDeadline;
-import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.transport.KeepAliveMonitor;
+import io.hotshard.transport.ResponseDeadline;
 import io.netty.channel.ChannelHandlerContext;
 
 /** Receives the frames of one authenticated connection to a peer, and closes it if the peer stops responding. */

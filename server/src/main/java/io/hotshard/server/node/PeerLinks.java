@@ -1,8 +1,5 @@
 package io.hotshard.server.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
@@ -20,15 +17,18 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayAssignment;
 import io.hotshard.transport.relay.RelayHost;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
@@ -84,7 +84,8 @@ final class PeerLinks implements NodeTransport {
 
     /** One timer serves all links, so that the loop's wake-ups do not grow with their number. */
     private void checkConnections() {
-        var _ = loop.getEventLoop().schedule(this::checkConnections, KeepAliveMonitor.CHECK_INTERVAL_NS, TimeUnit.NANOSECONDS);
+        var _ = loop.getEventLoop()
+                .schedule(this::checkConnections, KeepAliveMonitor.CHECK_INTERVAL_NS, TimeUnit.NANOSECONDS);
         createdLinks.forEach(PeerLink::checkConnections);
     }
 
@@ -244,7 +245,7 @@ final class PeerLinks implements NodeTransport {
                     PeerLink.IDLE_CHECK_INTERVAL_MS,
                     logger);
             links.set(peerNodeId, link);
- createdLinks.add(link);
+            createdLinks.add(link);
         }
         return link;
     }

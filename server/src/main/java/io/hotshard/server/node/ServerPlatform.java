@@ -45,6 +45,7 @@ final class ServerPlatform implements NodePlatform {
     private final @Nullable Consumer<Runnable> decoderPool;
     private final InjectedFaults faults = new InjectedFaults();
     private final CpuMeter cpuMeter;
+    private final CpuSpeedMeter speedMeter;
     private final AgentThread agentThread;
     private final ThreadDisk agentDisk;
     private final NodeRuntime runtime;
@@ -79,6 +80,7 @@ final class ServerPlatform implements NodePlatform {
         peers.attachDispatcher(runtime.getDispatcher(), runtime.getMemoryBudget());
         directoryPublisher = new DirectoryPublisher(
                 runtime.getDispatcher(), runtime.getState().getDirectory());
+        speedMeter = new CpuSpeedMeter(name + "-cpu", loops.getLoops());
     }
 
     NodeRuntime getRuntime() {
@@ -91,6 +93,10 @@ final class ServerPlatform implements NodePlatform {
 
     DirectoryPublisher getDirectoryPublisher() {
         return directoryPublisher;
+    }
+
+    CpuSpeedMeter getSpeedMeter() {
+        return speedMeter;
     }
 
     InjectedFaults getFaults() {
@@ -107,6 +113,7 @@ final class ServerPlatform implements NodePlatform {
 
     /** Returns when the agent and all replicas have stopped using the data directory. */
     void stopRuntime() {
+        speedMeter.close();
         agentThread.stopThread();
         agentDisk.stopTasks();
         CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
@@ -181,6 +188,11 @@ final class ServerPlatform implements NodePlatform {
     }
 
     @Override
+    public int getCpuSpeed() {
+        return speedMeter.getStatus().speed();
+    }
+
+    @Override
     public int measureBusyPercent() {
         return cpuMeter.measureBusyPercent();
     }
@@ -215,6 +227,7 @@ final class ServerPlatform implements NodePlatform {
                 initialState,
                 shardOptions,
                 config.createControlOptions(),
-                config.getIntSetting(Setting.RELAY_FRAMES_PER_SECOND));
+                config.getIntSetting(Setting.RELAY_FRAMES_PER_SECOND),
+                config.getIntSetting(Setting.SLOW_LEADER_PERCENT));
     }
 }

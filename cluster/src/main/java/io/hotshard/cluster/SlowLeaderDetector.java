@@ -1,0 +1,108 @@
+package io.hotshard.cluster;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+
+/**
+ * Compares the CPU speed of one replica's node with those that its followers report. A speed does not depend on the
+ * node's own load, and 0 means that it is unknown. See journal/design/slow-leaders.md.
+ */
+final class SlowLeaderDetector {
+    private static final long CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(3);
+    /** Applies to a follower that is twice as fast, since noise cannot explain that. */
+    private static final long SHORT_CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(1);
+    /** Steal and quotas slow only a busy node, so a former leader would otherwise look fast, and lead again. */
+    private static final long SPEED_LIMIT_NS = TimeUnit.MINUTES.toNanos(10);
+    /** Leadership returns to a replica that is at most this part of slowLeaderPercent slower. */
+    private static final double RETURN_THRESHOLD_RATIO = 0.4;
+
+    private final IntSupplier cpuSpeed;
+    private final int slowLeaderPercent;
+    private List<FollowerStatus> followers = List.of();
+    private Map<Integer, Long> fasterSinceNsByNodeId = Map.of();
+    private int speedBeforeLeading;
+    private int speedLimit;
+    private long speedLimitEndNs = Long.MIN_VALUE;
+
+    /** With slowLeaderPercent=0, no leader is slow. */
+    SlowLeaderDetector(IntSupplier cpuSpeed, int slowLeaderPercent) {
+        this.cpuSpeed = cpuSpeed;
+        this.slowLeaderPercent = slowLeaderPercent;
+    }
+
+    /** Returns the speed that this replica can be expected to have as a leader. */
+    int getReportedSpeed(long nowNs) {
+        return Math.min(cpuSpeed.getAsInt(), nowNs < speedLimitEndNs ? speedLimit : Integer.MAX_VALUE);
+    }
+
+    /** newFollowers is empty unless this replica leads. */
+    void addSample(List<FollowerStatus> newFollowers, long nowNs) {
+        followers = newFollowers;
+        if (followers.isEmpty()) {
+            speedBeforeLeading = cpuSpeed.getAsInt();
+        }
+        Map<Integer, Long> sinceNsByNodeId = new HashMap<>();
+        for (FollowerStatus follower : followers) {
+            if (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), slowLeaderPercent)) {
+                sinceNsByNodeId.put(follower.nodeId(), fasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs));
+            }
+        }
+        fasterSinceNsByNodeId = sinceNsByNodeId;
+    }
+
+    /** Returns the followers that should lead instead of this replica, the fastest first. */
+    List<FollowerStatus> listFasterFollowers(long nowNs) {
+        return followers.stream()
+                .filter(follower -> nowNs - fasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs)
+                        >= (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), 100)
+                                ? SHORT_CONFIRMATION_NS
+                                : CONFIRMATION_NS))
+                .sorted(Comparator.comparingInt(FollowerStatus::cpuSpeed).reversed())
+                .toList();
+    }
+
+    /** Returns how many times this node's calls a faster follower can execute, and still be slowLeaderPercent less busy. */
+    double computeCapacityRatio(FollowerStatus follower) {
+        return follower.cpuSpeed() / (Math.max(1, cpuSpeed.getAsInt()) * (1 + slowLeaderPercent / 100.0));
+    }
+
+    void recordTransfer(long nowNs) {
+        speedLimit = cpuSpeed.getAsInt();
+        speedLimitEndNs = nowNs + SPEED_LIMIT_NS;
+    }
+
+    /** Returns whether the follower nodeId would hand leadership back to this replica. */
+    boolean isFollowerSlow(int nodeId) {
+        return isFasterThanFollower(nodeId, slowLeaderPercent);
+    }
+
+    /** Returns the followers that are over half as fast as this replica, or only NO_NODE if all are. */
+    List<Integer> listAdequateNodeIds() {
+        List<Integer> nodeIds = followers.stream()
+                .map(FollowerStatus::nodeId)
+                .filter(nodeId -> !isFasterThanFollower(nodeId, 100))
+                .toList();
+        return nodeIds.size() == followers.size() ? List.of(Frames.NO_NODE) : nodeIds;
+    }
+
+    boolean canReturnLeadership(int nodeId) {
+        return !isFasterThanFollower(nodeId, RETURN_THRESHOLD_RATIO * slowLeaderPercent);
+    }
+
+    /** Uses the speed that this replica would report once it had stepped down. */
+    private boolean isFasterThanFollower(int nodeId, double percent) {
+        int speed = Math.max(cpuSpeed.getAsInt(), speedBeforeLeading);
+        return followers.stream()
+                .anyMatch(follower -> follower.nodeId() == nodeId && isFaster(speed, follower.cpuSpeed(), percent));
+    }
+
+    private boolean isFaster(int speed, int otherSpeed, double percent) {
+        return slowLeaderPercent > 0 && otherSpeed > 0 && speed >= otherSpeed * (1 + percent / 100);
+    }
+}

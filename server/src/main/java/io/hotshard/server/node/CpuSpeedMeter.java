@@ -1,0 +1,92 @@
+package io.hotshard.server.node;
+
+import io.hotshard.server.admin.CpuStatus;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+
+/** Measures a node's {@link CpuStatus} on a thread of its own (journal/design/slow-leaders.md). Thread-safe. */
+final class CpuSpeedMeter implements AutoCloseable {
+    private static final long SAMPLE_INTERVAL_MS = 250;
+    /** The median follows a change after four samples, and ignores a shorter stall. */
+    private static final int SAMPLE_COUNT = 7;
+
+    private static final int PROBE_STEP_COUNT = 100_000;
+    /** A shift, an exclusive or and a multiplication. */
+    private static final int CYCLES_PER_STEP = 5;
+
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final int coreCount = Runtime.getRuntime().availableProcessors();
+    private final Queue<CpuStatus> samples = new ArrayDeque<>();
+    private final CpuTimesReader reader;
+    private final ScheduledExecutorService executor;
+    private CpuTimes previousTimes;
+    /** Keeps the compiler from removing the probe. */
+    private long probeState = 1;
+
+    private volatile CpuStatus status = CpuStatus.UNKNOWN;
+
+    CpuSpeedMeter(String threadName, List<? extends Executor> loops) {
+        reader = new CpuTimesReader(loops);
+        previousTimes = reader.readTimes();
+        executor = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
+        var _ = executor.scheduleWithFixedDelay(
+                () -> FatalFailures.runGuarded(this::addSample),
+                SAMPLE_INTERVAL_MS,
+                SAMPLE_INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    CpuStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+
+    private void addSample() {
+        CpuTimes times = reader.readTimes();
+        CpuTimes interval = times.subtractTimes(previousTimes);
+        previousTimes = times;
+        int stolenPercent = interval.computeStolenPercent();
+        int contendedPercent = interval.computeContendedPercent(coreCount);
+        long speed = measureClockRateMhz() * (100 - stolenPercent) * (100 - contendedPercent) / 10_000;
+        samples.add(new CpuStatus(Math.clamp(speed, 1, Short.MAX_VALUE), stolenPercent, contendedPercent));
+        if (samples.size() == SAMPLE_COUNT) {
+            status = new CpuStatus(
+                    computeMedian(CpuStatus::speed),
+                    computeMedian(CpuStatus::stolenPercent),
+                    computeMedian(CpuStatus::contendedPercent));
+            samples.remove();
+        }
+    }
+
+    /** Each step depends on the previous one, so the node's own work on a sibling hyperthread hardly delays it. */
+    private long measureClockRateMhz() {
+        long startNs = threads.getCurrentThreadCpuTime();
+        probeState = runProbe(probeState);
+        return 1_000L * PROBE_STEP_COUNT * CYCLES_PER_STEP / Math.max(1, threads.getCurrentThreadCpuTime() - startNs);
+    }
+
+    private static long runProbe(long seed) {
+        long state = seed;
+        for (int step = 0; step < PROBE_STEP_COUNT; step++) {
+            state = (state ^ (state >>> 29)) * 0x9E3779B97F4A7C15L;
+        }
+        return state;
+    }
+
+    private int computeMedian(ToIntFunction<CpuStatus> getValue) {
+        return samples.stream().mapToInt(getValue).sorted().toArray()[SAMPLE_COUNT / 2];
+    }
+}
