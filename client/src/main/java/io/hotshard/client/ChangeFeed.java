@@ -1,6 +1,7 @@
 package io.hotshard.client;
 
 import io.hotshard.api.ChangeType;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.Table;
 import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.protocol.feed.ChangeReader;
