@@ -1,5 +1,6 @@
 package io.hotshard.engine;
 
+import io.hotshard.engine.batch.LoanCycle;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -74,6 +75,7 @@ final class Leader {
     private final long maxQueuedBytes;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
+    private final LoanCycle cycle;
     private final Histories histories;
     private final WitnessCheck witnessCheck;
     private final ClientPositionCheck clientPositions;
@@ -133,6 +135,7 @@ final class Leader {
                 queue,
                 context.heap().openAccount(HeapPool.BATCHES),
                 context.batchIntervalNs());
+        this.cycle = pipeline.getCycle();
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
 
@@ -325,7 +328,7 @@ final class Leader {
             moves.runStep(nowNs);
         }
         // Replies, grants and returns that were just released should not wait for the slice.
-        links.flushLinks(canExecute && hasWork(nowNs), nowNs);
+        flushDueLinks(nowNs);
         queue.poll(nowNs);
         executor.beginSlice(canExecute);
         long sliceStartNs = nowNs;
@@ -344,6 +347,7 @@ final class Leader {
             // A recall or a timeout can return a loan without any call.
             executor.flushWrites();
         }
+        cycle.checkGrants(canExecute && canStartCall() && executor.canResumeCall(), pipeline.isOpenBatchEmpty(), nowNs);
         if (replica.isTransferringLeadership()
                 ? !wasTransferring && loans.closeLendingEpochs()
                 : pipeline.getCloseDeadlineNs() <= nowNs) {
@@ -372,13 +376,24 @@ final class Leader {
         long nowNs = clock.getMonotonicNs();
         pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
         witnessCheck.sendDueReports(directory.get().getVersion(), nowNs);
-        long deadlineNs = Math.min(links.flushLinks(canExecute && hasWork(nowNs), nowNs), nextTimerNs);
+        long deadlineNs = Math.min(flushDueLinks(nowNs), nextTimerNs);
         if (canExecute) {
             deadlineNs = Math.min(deadlineNs, isTimeHeld || hasWork(nowNs) ? nowNs : getNextPacedWorkNs(nowNs));
         }
         deadlineNs = Math.min(deadlineNs, Math.max(nowNs, executor.getExportPollNs()));
         wasTransferring = replica.isTransferringLeadership();
         return wasTransferring ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
+    }
+
+    /** Returns when to call it again. */
+    private long flushDueLinks(long nowNs) {
+        if (cycle.isActive() ? cycle.isComplete(nowNs) : links.getFlushTimeNs() <= nowNs) {
+            links.flushLinks(nowNs);
+            cycle.startCycle(executor.getParkedCallCount(), nowNs);
+        } else if (links.getFlushTimeNs() == 0) {
+            links.flushLinks(nowNs);
+        }
+        return cycle.isActive() ? cycle.getDeadlineNs() : links.getFlushTimeNs();
     }
 
     void stepDown(long commitIndex, CallError notLeaderError) {
@@ -435,11 +450,13 @@ final class Leader {
         executor.prepareAwakenedCalls(2 * GROUP_SIZE);
         for (int count = 0; count < 2 * GROUP_SIZE && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
+            cycle.recordResumedCall(nowNs);
             if (!canStartCall() || isRoundOverdue(count + 1, nowNs)) {
                 return;
             }
         }
-        if (isTimeHeld) {
+        // New calls can execute during the commit, since their acquires wait for it anyway.
+        if (isTimeHeld || (cycle.isAwaitingGrants() && executor.canResumeCall())) {
             return;
         }
         // Pages can fill the batch, so calls get every other round to themselves.

@@ -4,14 +4,14 @@ import io.hotshard.protocol.HistoryPosition;
 
 /**
  * Decides when each stream is answered. Replies leave as soon as they are released. An acknowledgement, a credit or a
- * refusal waits for the next commit, to share its packet, but no longer than MAX_ACK_DELAY_NS.
+ * refusal waits for the next commit, to share its packet, but only for ACK_DELAY_NS or two intervals.
  *
  * <p>An answer costs a packet, and the sender's next burst another. So answers are limited to ANSWERS_PER_INTERVAL, and
  * any more streams are answered round-robin, which bounds the packets in both directions without delaying a commit.
  * Every second answer goes to a stream with a HIGH reply, if there is one, so a round takes at most twice as long.
  */
 final class AnswerScheduler {
-    static final long MAX_ACK_DELAY_NS = 10_000_000;
+    static final long ACK_DELAY_NS = 10_000_000;
 
     /** For a sender that does not wait for the answer. It is half the time after which that probes the replicas. */
     static final long MAX_UNAWAITED_ACK_DELAY_NS = 50_000_000;
@@ -118,7 +118,8 @@ final class AnswerScheduler {
     void scheduleAtDeadline(InboundStream<?> stream, long nowNs) {
         if (streamsAwaitingDeadline.addNode(stream.deadlineNode)) {
             streamsAwaitingReply.removeNode(stream.replyNode);
-            stream.answerDeadlineNs = nowNs + MAX_ACK_DELAY_NS;
+            stream.answerDeadlineNs =
+                    nowNs + Math.max(ACK_DELAY_NS, Math.min(2 * intervalNs, CreditWindow.TARGET_DELAY_NS));
         }
     }
 
@@ -170,7 +171,7 @@ final class AnswerScheduler {
     }
 
     private long computeSpacingNs(long nowNs) {
-        long slowdown = 1 + serviceTimer.getBacklogDurationNs(nowNs) / MAX_ACK_DELAY_NS;
+        long slowdown = 1 + serviceTimer.getBacklogDurationNs(nowNs) / ACK_DELAY_NS;
         return Math.min(MAX_SPACING_NS, intervalNs / ANSWERS_PER_INTERVAL * Math.min(MAX_SLOWDOWN, slowdown));
     }
 

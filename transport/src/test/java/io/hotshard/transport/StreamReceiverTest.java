@@ -251,7 +251,7 @@ final class StreamReceiverTest {
     void acknowledgesWithoutCommitAndReleasesCreditOfCallsWithoutReplies() {
         queue.offerFrame(connection, createSequencedFrame(connection, StreamSender.INITIAL_CREDIT), nowNs);
         nowNs = queue.poll(nowNs);
-        assertEquals(AnswerScheduler.MAX_ACK_DELAY_NS, nowNs);
+        assertEquals(AnswerScheduler.ACK_DELAY_NS, nowNs);
         queue.poll(nowNs);
         assertEquals(1, connection.status.ackedSequence());
         assertEquals(0, connection.stream.getCredit(Priority.NORMAL));
@@ -268,8 +268,8 @@ final class StreamReceiverTest {
         assertEquals(AnswerScheduler.MAX_UNAWAITED_ACK_DELAY_NS, queue.poll(nowNs));
 
         queue.offerFrame(connection, createSequencedFrame(connection, InboundStream.MAX_UNAWAITED_CALL_COUNT), nowNs);
-        assertEquals(AnswerScheduler.MAX_ACK_DELAY_NS, queue.poll(nowNs));
-        assertEquals(Long.MAX_VALUE, queue.poll(AnswerScheduler.MAX_ACK_DELAY_NS));
+        assertEquals(AnswerScheduler.ACK_DELAY_NS, queue.poll(nowNs));
+        assertEquals(Long.MAX_VALUE, queue.poll(AnswerScheduler.ACK_DELAY_NS));
         assertEquals(2, connection.status.ackedSequence());
     }
 

@@ -44,15 +44,6 @@ public final class ShardLinks {
     private static final int MIN_POLLS_PER_DEFERRAL = 8;
     private static final int MAX_SPARE_HELD_BUFFER_COUNT = 2;
 
-    /**
-     * A frame and its answer cost a small machine about 10 us, whatever their size. So a leader with a backlog waits this
-     * long for each frame beyond the first group, and spends at most a tenth of its time on those.
-     */
-    private static final long BACKLOG_INTERVAL_PER_FRAME_NS = 100_000;
-
-    /** About the queueing delay that the credits of a leader with a backlog allow. */
-    private static final long MAX_BACKLOG_INTERVAL_NS = 25_000_000;
-
     /** Shared, so that it stays in the processor's cache. */
     final ByteWriter headerScratch = new ByteWriter();
 
@@ -92,7 +83,6 @@ public final class ShardLinks {
     private long nextDeferredPollNs;
 
     private long nextFlushNs;
-    private long nextBacklogFlushNs;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -270,16 +260,18 @@ public final class ShardLinks {
         flushListener = listener;
     }
 
-    /** Flushes if that is due, and returns when it next is. hasBacklog is whether calls are ready to execute. */
-    public long flushLinks(boolean hasBacklog, long nowNs) {
+    /** Returns when the next flush is due unless a cycle paces it: 0 if calls wait for it, and Long.MAX_VALUE if it has no work. */
+    public long getFlushTimeNs() {
+        return (unflushedLinks.isEmpty() && flushListener == null) || !canExchangeFrames()
+                ? Long.MAX_VALUE
+                : nextFlushNs;
+    }
+
+    public void flushLinks(long nowNs) {
+        if (getFlushTimeNs() == Long.MAX_VALUE) {
+            return;
+        }
         Runnable listener = flushListener;
-        if ((unflushedLinks.isEmpty() && listener == null) || !canExchangeFrames()) {
-            return Long.MAX_VALUE;
-        }
-        long dueNs = hasBacklog ? Math.max(nextFlushNs, nextBacklogFlushNs) : nextFlushNs;
-        if (nowNs < dueNs) {
-            return dueNs;
-        }
         if (listener != null) {
             flushListener = null;
             listener.run();
@@ -289,16 +281,11 @@ public final class ShardLinks {
             sum += link.prefetchState();
         }
         prefetchSink = sum;
-        nextBacklogFlushNs = nowNs
-                + Math.min(
-                        MAX_BACKLOG_INTERVAL_NS,
-                        BACKLOG_INTERVAL_PER_FRAME_NS * (unflushedLinks.size() - MAX_GROUP_FRAME_COUNT));
         while (!unflushedLinks.isEmpty()) {
             unflushedLinks.removeFirst().flushFrames();
         }
         long intervalNs = pipeline.getBaseIntervalNs();
         nextFlushNs = nowNs + intervalNs - Math.min(intervalNs / 2, MAX_FLUSH_LEAD_NS);
-        return Long.MAX_VALUE;
     }
 
     public void runTimers(LinkUser user, long nowNs) {

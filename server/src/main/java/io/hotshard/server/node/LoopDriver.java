@@ -30,10 +30,10 @@ final class LoopDriver implements RelayHost.Driver {
             loop.execute(() -> deliverInput(input));
             return;
         }
-        // Tasks run after the loop has read all ready sockets, so all of that input shares the poll.
+        // All input of an iteration shares the poll, and its frames share the writes of the replicas' own.
         if (!pollQueued) {
             pollQueued = true;
-            loop.execute(pollTask);
+            loop.runBeforeFlush(pollTask);
         }
         FatalFailures.runGuarded(input);
     }

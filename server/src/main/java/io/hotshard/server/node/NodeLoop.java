@@ -32,6 +32,7 @@ final class NodeLoop implements Executor {
     private final ManualIoEventLoop eventLoop;
     private final Thread thread;
     private final List<LoopReplicaDriver> replicas = new ArrayList<>();
+    private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
 
     private volatile long taskBudgetNs = TASK_BUDGET_NS;
@@ -83,6 +84,11 @@ final class NodeLoop implements Executor {
         replicas.remove(replica);
     }
 
+    /** Runs task after this iteration has polled the replicas. Loop thread only. */
+    void runBeforeFlush(Runnable task) {
+        tasksBeforeFlush.add(task);
+    }
+
     /** Flushes connection at the end of this iteration. Loop thread only. */
     void scheduleFlush(Connection connection) {
         unflushedConnections.add(connection);
@@ -121,8 +127,13 @@ final class NodeLoop implements Executor {
     }
 
     private void flushConnections() {
-        while (!unflushedConnections.isEmpty()) {
-            unflushedConnections.remove().flushFrames();
+        // A failed write reports a disconnection, which can add a task.
+        while (!tasksBeforeFlush.isEmpty() || !unflushedConnections.isEmpty()) {
+            if (tasksBeforeFlush.isEmpty()) {
+                unflushedConnections.remove().flushFrames();
+            } else {
+                FatalFailures.runGuarded(tasksBeforeFlush.remove());
+            }
         }
     }
 }

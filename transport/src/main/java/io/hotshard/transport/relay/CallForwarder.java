@@ -5,9 +5,15 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.PositionRuns;
 import io.hotshard.transport.CallHandler;
+import io.hotshard.transport.ResponseRound;
 import io.hotshard.transport.StreamConnection;
 import io.hotshard.transport.StreamReceiver;
 import io.hotshard.transport.StreamSender;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Moves calls from a relay's queue into frames for the leader, as far as the leader's credit allows. */
@@ -26,7 +32,11 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     /** The sum of the times that the calls in frame have left at frameTimeNs. */
     private long totalTimeoutMs;
 
-    private long holdEndNs = Long.MIN_VALUE;
+    private final ResponseRound clientRound = new ResponseRound();
+
+    /** The clients that have sent calls since clientRound started. */
+    private final Set<StreamConnection> roundClients = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private boolean canHold;
 
     private long reportedRefusalCount;
@@ -42,23 +52,36 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         this.forwardedCalls = forwardedCalls;
     }
 
-    /** Delays the next burst until endNs, unless it has been delayed before. */
-    void holdNextBurst(long endNs) {
+    /**
+     * Delays the next burst for the round trip of the clients that are about to be answered, since they then send their
+     * calls. A burst is delayed once, and by at most maxDelayNs.
+     */
+    void holdNextBurst(long maxDelayNs, long nowNs) {
         if (canHold) {
             canHold = false;
-            holdEndNs = endNs;
+            clientRound.startRound(roundClients.size(), nowNs);
+            clientRound.limitRound(nowNs + maxDelayNs);
+            roundClients.clear();
+        }
+    }
+
+    void recordFrame(StreamConnection client, long nowNs) {
+        if (roundClients.add(client)) {
+            clientRound.recordResponse(nowNs);
         }
     }
 
     /** Passes a burst of CALLS frames to leader if one is due. Returns when the next is, or Long.MAX_VALUE. */
-    long sendDueBurst(Consumer<byte[]> leader, long nowNs) {
+    long sendDueBurst(Consumer<List<byte[]>> leader, long nowNs) {
         if (nowNs >= getBurstTimeNs()) {
             sender.beginBurst(nowNs);
             canHold = true;
+            List<byte[]> frames = new ArrayList<>(2);
             // Without credit, the one frame is empty and asks for it.
             do {
-                leader.accept(buildFrame(canSend(Priority.HIGH) ? Priority.HIGH : Priority.NORMAL, nowNs));
+                frames.add(buildFrame(canSend(Priority.HIGH) ? Priority.HIGH : Priority.NORMAL, nowNs));
             } while (canSendAny());
+            leader.accept(frames);
         }
         return getBurstTimeNs();
     }
@@ -75,7 +98,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         if (receiver.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        return Math.max(holdEndNs, canSendAny() ? sender.getSendTimeNs() : sender.getProbeTimeNs());
+        return Math.max(clientRound.getEndNs(), canSendAny() ? sender.getSendTimeNs() : sender.getProbeTimeNs());
     }
 
     private boolean canSendAny() {

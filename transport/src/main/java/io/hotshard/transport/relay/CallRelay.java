@@ -13,7 +13,9 @@ import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamConnection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +31,14 @@ final class CallRelay {
     private record RelayKey(int shardId, boolean isAdministrator) {}
 
     private final RelayContext context;
+    private final ObjIntConsumer<List<byte[]>> burstSender;
     private final RandomGenerator random;
     private final Map<RelayKey, ShardRelay> relaysByKey = new LinkedHashMap<>();
 
-    CallRelay(RelayContext context, RandomGenerator random) {
+    /** burstSender sends frames that belong together to a node. */
+    CallRelay(RelayContext context, ObjIntConsumer<List<byte[]>> burstSender, RandomGenerator random) {
         this.context = context;
+        this.burstSender = burstSender;
         this.random = random;
     }
 
@@ -49,7 +54,13 @@ final class CallRelay {
         ShardRelay relay = relaysByKey.get(key);
         if (relay == null) {
             relay = new ShardRelay(
-                    context, shardId, key.isAdministrator(), random.nextLong(), (int) calls.argument(), nowNs);
+                    context,
+                    burstSender,
+                    shardId,
+                    key.isAdministrator(),
+                    random.nextLong(),
+                    (int) calls.argument(),
+                    nowNs);
             relaysByKey.put(key, relay);
         }
         if (relay.isLeaderLocal() || relay.isDismissed(nowNs)) {

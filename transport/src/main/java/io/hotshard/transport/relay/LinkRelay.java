@@ -47,6 +47,7 @@ final class LinkRelay {
     private final RelayContext context;
     private final RelaySelector relays;
     private final MergedStreams streams;
+    private final Uplinks uplinks;
     private final DirectPaths paths;
     private final Intermediaries intermediaries;
     private final AnswerMonitor intermediaryAnswers;
@@ -62,9 +63,14 @@ final class LinkRelay {
         this.context = context;
         this.relays = relays;
         this.streams = new MergedStreams(context, relays);
+        this.uplinks = new Uplinks(context, streams);
         this.paths = paths;
         this.intermediaryAnswers = new AnswerMonitor(paths);
         this.intermediaries = new Intermediaries(context, paths);
+    }
+
+    Uplinks getUplinks() {
+        return uplinks;
     }
 
     /** Returns false if {@link #sendFrame} would send every frame for targetNodeId directly. Any thread. */
@@ -82,7 +88,7 @@ final class LinkRelay {
             // Only the hop that ends at the busy node waits for other frames.
             RoutedLinkFrame routed = wrapFrame(targetNodeId, Reason.TARGET_BUSY, frame);
             if (target.returnRelayNodeId == targetNodeId) {
-                streams.gatherFrame(targetNodeId, routed, nowNs);
+                uplinks.addLinkFrame(targetNodeId, routed, nowNs);
             } else {
                 streams.addFrame(target.returnRelayNodeId, routed, false, nowNs);
             }
@@ -118,6 +124,7 @@ final class LinkRelay {
 
     void receiveFrames(int senderNodeId, int senderLoad, List<RoutedLinkFrame> frames, long nowNs) {
         recordAnswer(senderNodeId, nowNs);
+        int ownerFrameCount = 0;
         boolean isRelayOfSender = false;
         boolean isDetourOfSender = false;
         for (RoutedLinkFrame routed : frames) {
@@ -130,6 +137,7 @@ final class LinkRelay {
                 // The path that has just worked is the best one for the answer.
                 intermediaries.setNodeId(routed.sourceNodeId(), senderNodeId, nowNs);
             }
+            ownerFrameCount += routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 0 ? 1 : 0;
             if (routed.targetNodeId() == context.nodeId) {
                 deliverFrame(senderNodeId, routed, nowNs);
             } else {
@@ -137,6 +145,9 @@ final class LinkRelay {
                 isDetourOfSender |= routed.reason() != Reason.TARGET_BUSY && routed.reason() != Reason.MERGED;
                 forwardFrame(senderNodeId, routed.addHop(), nowNs);
             }
+        }
+        if (ownerFrameCount > 0) {
+            uplinks.startRound(senderNodeId, ownerFrameCount, nowNs);
         }
         // The detours are spread evenly, so only a crowd is a reason to decline them.
         boolean mayDecline = isRelayOfSender || (isDetourOfSender && context.load.hasCrowd(nowNs));
@@ -183,7 +194,7 @@ final class LinkRelay {
                 streams.flushAllStreams(nowNs);
             }
         }
-        return streams.flushDueStreams(nowNs);
+        return Math.min(uplinks.sendDueFrames(nowNs), streams.flushDueStreams(nowNs));
     }
 
     /** No link tells a node that only forwards frames that its next hop is lost, so it must find that out itself. */
@@ -221,7 +232,7 @@ final class LinkRelay {
 
     private void forwardToTarget(RoutedLinkFrame routed, long nowNs) {
         if (routed.reason() == Reason.TARGET_BUSY) {
-            streams.gatherFrame(routed.targetNodeId(), routed, nowNs);
+            uplinks.addLinkFrame(routed.targetNodeId(), routed, nowNs);
         } else if (routed.reason() == Reason.MERGED && isMerging(nowNs)) {
             streams.holdFrame(routed.targetNodeId(), routed, nowNs);
         } else {

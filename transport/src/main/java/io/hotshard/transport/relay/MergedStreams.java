@@ -50,26 +50,19 @@ final class MergedStreams {
         }
     }
 
-    /** Adds a frame that waits for {@link #flushAllStreams}, or for another frame to nodeId. */
+    /** Adds a frame that waits for an explicit flush, or for another frame to nodeId. */
     void holdFrame(int nodeId, RoutedLinkFrame frame, long nowNs) {
-        addDelayedFrame(nodeId, frame, MAX_HOLD_NS, nowNs);
-    }
 
-    /** Adds an answer to a busy node's burst. Sent at once, the first would delay all the others by an interval. */
-    void gatherFrame(int nodeId, RoutedLinkFrame frame, long nowNs) {
-        addDelayedFrame(nodeId, frame, getIntervalNs() / 2, nowNs);
-    }
-
-    private long getIntervalNs() {
-        return INTERVAL_PER_RELAY_NS * context.directory.getMaxRelayCount();
-    }
-
-    private void addDelayedFrame(int nodeId, RoutedLinkFrame frame, long delayNs, long nowNs) {
         Stream stream = streams.getValue(nodeId);
         if (stream.payload.getLength() == 0) {
-            stream.flushTimeNs = Math.max(stream.flushTimeNs, nowNs + delayNs);
+            stream.flushTimeNs = Math.max(stream.flushTimeNs, nowNs + MAX_HOLD_NS);
         }
         addFrame(nodeId, frame, true, nowNs);
+    }
+
+    /** Returns the least time between two paced frames to one node. */
+    long getIntervalNs() {
+        return INTERVAL_PER_RELAY_NS * context.directory.getMaxRelayCount();
     }
 
     void flushAllStreams(long nowNs) {
@@ -93,6 +86,13 @@ final class MergedStreams {
         }
         flushStream(stream, nowNs);
         return true;
+    }
+
+    void flushStream(int nodeId, long nowNs) {
+        Stream stream = streams.getValue(nodeId);
+        if (unflushedStreams.remove(stream)) {
+            flushStream(stream, nowNs);
+        }
     }
 
     private void flushStream(Stream stream, long nowNs) {

@@ -18,6 +18,9 @@ public final class RelayRouter {
     /** With their answers and TCP acknowledgements, so many frames take most of a two-core leader's packet budget. */
     public static final int DEFAULT_FRAMES_PER_SECOND = 2_000;
 
+    /** A larger burst of calls fills its own packets, and is subject to the network's limits at once. */
+    private static final int MAX_MERGED_BURST_BYTES = 128 * 1024;
+
     private final Clock clock;
     private final RelayContext context;
     private final CallRelay calls;
@@ -37,7 +40,7 @@ public final class RelayRouter {
     public RelayRouter(int nodeId, int framesPerSecond, RelayHost host, Clock clock, RandomGenerator random) {
         this.clock = clock;
         this.context = new RelayContext(nodeId, framesPerSecond, host);
-        this.calls = new CallRelay(context, random);
+        this.calls = new CallRelay(context, this::sendBurst, random);
         this.endpoint = new LeaderEndpoint(context);
         this.paths = new DirectPaths(context);
         this.linkRelays = new RelaySelector(context, paths);
@@ -90,8 +93,10 @@ public final class RelayRouter {
         RelayFrame decoded = RelayFrame.decodeFrame(frame);
         switch (decoded.kind()) {
             case CALLS, ADMIN_CALLS -> endpoint.receiveCalls(senderNodeId, decoded, clock.getMonotonicNs());
-            case REPLIES ->
+            case REPLIES -> {
+                links.getUplinks().expectCalls(senderNodeId);
                 callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
+            }
             case LINKS -> {
                 List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(decoded.payload());
                 linkDriver.deliverInput(
@@ -138,5 +143,13 @@ public final class RelayRouter {
     public void handlePeerDisconnect(int peerNodeId) {
         callDriver.deliverInput(() -> calls.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
         linkDriver.deliverInput(() -> links.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+    }
+
+    private void sendBurst(List<byte[]> frames, int nodeId) {
+        if (frames.stream().mapToLong(frame -> frame.length).sum() > MAX_MERGED_BURST_BYTES) {
+            frames.forEach(frame -> context.sendFrame(nodeId, frame));
+        } else {
+            linkDriver.deliverInput(() -> links.getUplinks().addCallFrames(nodeId, frames, clock.getMonotonicNs()));
+        }
     }
 }

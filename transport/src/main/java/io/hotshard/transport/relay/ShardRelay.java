@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class ShardRelay {
             new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the relay did not forward the call");
 
     private final RelayContext context;
+    private final ObjIntConsumer<List<byte[]>> burstSender;
     private final int shardId;
     private final RelayFrame.Kind callKind;
     private final long sessionId;
@@ -80,8 +82,15 @@ final class ShardRelay {
     private int sweepCallIdLimit;
 
     ShardRelay(
-            RelayContext context, int shardId, boolean isAdministrator, long sessionId, int leaderNodeId, long nowNs) {
+            RelayContext context,
+            ObjIntConsumer<List<byte[]>> burstSender,
+            int shardId,
+            boolean isAdministrator,
+            long sessionId,
+            int leaderNodeId,
+            long nowNs) {
         this.context = context;
+        this.burstSender = burstSender;
         this.shardId = shardId;
         this.callKind = isAdministrator ? RelayFrame.Kind.ADMIN_CALLS : RelayFrame.Kind.CALLS;
         this.sessionId = sessionId;
@@ -132,6 +141,7 @@ final class ShardRelay {
         receiver.offerFrame(client, frame, nowNs);
         detector.recordFrame(client, nowNs);
         recentClients.add(client);
+        forwarder.recordFrame(client, nowNs);
     }
 
     void receiveExport(StreamConnection client, byte[] frame, long nowNs) {
@@ -162,8 +172,7 @@ final class ShardRelay {
                 reviewClients(frame.crowdLoad(), nowNs);
                 long leaderIntervalNs = replies.getStatus().intervalUs() * 1000L;
                 receiver.setIntervalNs(computeAnswerIntervalNs(leaderIntervalNs));
-                // Clients send when they are answered. Their calls would just miss a burst that left now.
-                forwarder.holdNextBurst(nowNs + leaderIntervalNs / 4);
+                forwarder.holdNextBurst(leaderIntervalNs / 2, nowNs);
             }
         }
         receiver.releaseAnswers();
@@ -194,7 +203,7 @@ final class ShardRelay {
                 boolean hasCrowd = detector.hasCrowd(nowNs);
                 exports.sendRequests(export -> leader.sendCalls(export, hasCrowd));
                 deadlineNs =
-                        Math.min(deadlineNs, forwarder.sendDueBurst(calls -> leader.sendCalls(calls, hasCrowd), nowNs));
+                        Math.min(deadlineNs, forwarder.sendDueBurst(burst -> leader.sendBurst(burst, hasCrowd), nowNs));
             }
         }
         return Math.min(deadlineNs, receiver.poll(nowNs));
@@ -300,8 +309,16 @@ final class ShardRelay {
         }
 
         void sendCalls(byte[] calls, boolean hasCrowd) {
-            context.sendFrame(
-                    nodeId, new RelayFrame(callKind, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame());
+            context.sendFrame(nodeId, wrapCalls(calls, hasCrowd));
+        }
+
+        void sendBurst(List<byte[]> frames, boolean hasCrowd) {
+            frames.replaceAll(calls -> wrapCalls(calls, hasCrowd));
+            burstSender.accept(frames, nodeId);
+        }
+
+        private byte[] wrapCalls(byte[] calls, boolean hasCrowd) {
+            return new RelayFrame(callKind, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame();
         }
     }
 }
