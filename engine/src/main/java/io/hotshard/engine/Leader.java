@@ -1,6 +1,5 @@
 package io.hotshard.engine;
 
-import io.hotshard.engine.batch.LoanCycle;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -75,7 +74,6 @@ final class Leader {
     private final long maxQueuedBytes;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
-    private final LoanCycle cycle;
     private final Histories histories;
     private final WitnessCheck witnessCheck;
     private final ClientPositionCheck clientPositions;
@@ -89,6 +87,7 @@ final class Leader {
     private final LinkUser linkUser;
     private final CallHandler<ClientConnection> callHandler = this::startCall;
     private final SliceTimer sliceTimer = new SliceTimer();
+    private final LoanCycle cycle = new LoanCycle();
     private long catalogVersion;
     /** The number of the open batch at the last timer. */
     private long timerBatchNumber;
@@ -135,7 +134,6 @@ final class Leader {
                 queue,
                 context.heap().openAccount(HeapPool.BATCHES),
                 context.batchIntervalNs());
-        this.cycle = pipeline.getCycle();
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
 
@@ -305,7 +303,7 @@ final class Leader {
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
         links.applyReceivedFrames(linkUser, nowNs);
-        boolean released = pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        boolean released = releaseBatches(nowNs);
         long quorumTimeMs = replica.getQuorumTimeMs();
         hasCurrentTime = quorumTimeMs != Replica.UNKNOWN_TIME;
         long plannedTimeMs = executor.getPlannedTimeMs();
@@ -347,7 +345,6 @@ final class Leader {
             // A recall or a timeout can return a loan without any call.
             executor.flushWrites();
         }
-        cycle.checkGrants(canExecute && canStartCall() && executor.canResumeCall(), pipeline.isOpenBatchEmpty(), nowNs);
         if (replica.isTransferringLeadership()
                 ? !wasTransferring && loans.closeLendingEpochs()
                 : pipeline.getCloseDeadlineNs() <= nowNs) {
@@ -374,7 +371,7 @@ final class Leader {
     /** Sends what replication has committed since {@link #runSlice}. Returns when the next slice is due. */
     long finishSlice(boolean canExecute) {
         long nowNs = clock.getMonotonicNs();
-        pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        releaseBatches(nowNs);
         witnessCheck.sendDueReports(directory.get().getVersion(), nowNs);
         long deadlineNs = Math.min(flushDueLinks(nowNs), nextTimerNs);
         if (canExecute) {
@@ -385,15 +382,30 @@ final class Leader {
         return wasTransferring ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
     }
 
+    private boolean releaseBatches(long nowNs) {
+        boolean released = pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        if (released) {
+            cycle.recordCommit(nowNs);
+        }
+        return released;
+    }
+
     /** Returns when to call it again. */
     private long flushDueLinks(long nowNs) {
-        if (cycle.isActive() ? cycle.isComplete(nowNs) : links.getFlushTimeNs() <= nowNs) {
+        if (getFlushTimeNs() <= nowNs) {
             links.flushLinks(nowNs);
-            cycle.startCycle(executor.getParkedCallCount(), nowNs);
-        } else if (links.getFlushTimeNs() == 0) {
-            links.flushLinks(nowNs);
+            cycle.recordFlush(executor.getParkedCallCount(), pipeline.getBaseIntervalNs(), nowNs);
         }
-        return cycle.isActive() ? cycle.getDeadlineNs() : links.getFlushTimeNs();
+        return getFlushTimeNs();
+    }
+
+    private long getFlushTimeNs() {
+        long flushTimeNs = links.getFlushTimeNs();
+        if (!cycle.isActive() || flushTimeNs == 0) {
+            return flushTimeNs;
+        }
+        // An idle pipeline has no commit to wait for.
+        return pipeline.isIdle() ? Math.min(flushTimeNs, cycle.getFlushTimeNs()) : cycle.getFlushTimeNs();
     }
 
     void stepDown(long commitIndex, CallError notLeaderError) {
@@ -447,16 +459,17 @@ final class Leader {
         if (executor.getDueCallStartNs() <= nowNs) {
             executor.queueDueCalls(GROUP_SIZE);
         }
-        executor.prepareAwakenedCalls(2 * GROUP_SIZE);
-        for (int count = 0; count < 2 * GROUP_SIZE && executor.canResumeCall(); count++) {
+        boolean prefersNewCalls = cycle.prefersNewCalls(executor.canResumeCall()) && !isTimeHeld && hasNewCalls(nowNs);
+        int resumeLimit = prefersNewCalls ? 0 : 2 * GROUP_SIZE;
+        executor.prepareAwakenedCalls(resumeLimit);
+        for (int count = 0; count < resumeLimit && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
-            cycle.recordResumedCall(nowNs);
+            cycle.recordResumedCall();
             if (!canStartCall() || isRoundOverdue(count + 1, nowNs)) {
                 return;
             }
         }
-        // New calls can execute during the commit, since their acquires wait for it anyway.
-        if (isTimeHeld || (cycle.isAwaitingGrants() && executor.canResumeCall())) {
+        if (isTimeHeld) {
             return;
         }
         // Pages can fill the batch, so calls get every other round to themselves.

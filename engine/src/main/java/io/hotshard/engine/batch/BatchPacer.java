@@ -39,14 +39,6 @@ final class BatchPacer {
         return shortened ? Math.min(earlyCloseTimeNs, closeTimeNs) : closeTimeNs;
     }
 
-    /** Returns the close time while cycle is active. Only a shortened interval ends before the cycle's grants have executed. */
-    long getCloseTimeNs(LoanCycle cycle) {
-        if (cycle.isCloseDue()) {
-            return idleCloseTimeNs;
-        }
-        return shortened ? earlyCloseTimeNs : Long.MAX_VALUE;
-    }
-
     void recordExecution(long durationNs) {
         executionNs += durationNs;
     }

@@ -67,7 +67,6 @@ public final class CommitPipeline {
     private final HeapAccount heap;
 
     private final BatchPacer pacer;
-    private final LoanCycle cycle = new LoanCycle();
     private final EffectWriter effects;
     private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
     private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
@@ -104,10 +103,6 @@ public final class CommitPipeline {
 
     public EffectWriter getEffects() {
         return effects;
-    }
-
-    public LoanCycle getCycle() {
-        return cycle;
     }
 
     public PendingLatencies getPendingLatencies() {
@@ -219,9 +214,6 @@ public final class CommitPipeline {
         if (batchesInFlight.size() >= MAX_PACED_BATCHES_IN_FLIGHT) {
             return Long.MAX_VALUE;
         }
-        if (cycle.isActive()) {
-            return pacer.getCloseTimeNs(cycle);
-        }
         // A checkpoint advances only between batches.
         boolean isAwaited = isOpenBatchAwaited || !openBatch.replies.isEmpty() || store.isCheckpointInProgress();
         return isAwaited ? pacer.getCloseTimeNs() : Math.max(pacer.getCloseTimeNs(), postponedUntilNs);
@@ -249,19 +241,18 @@ public final class CommitPipeline {
         batch.heapBytes = batch.undoLog.getHeapBytes() + batch.replies.getHeapBytes();
         heap.addBytes(batch.heapBytes);
         batchesInFlight.add(batch);
-        cycle.recordClose(openBatchNumber++);
+        openBatchNumber++;
         postponedUntilNs = 0;
         isOpenBatchAwaited = false;
         openBatch = spareBatches.isEmpty() ? new Batch(shardId, store.getRows()) : spareBatches.pop();
         pacer.startInterval(nowNs);
-        streams.setIntervalNs(Math.max(pacer.getBaseIntervalNs(), cycle.isActive() ? cycle.getMeanDurationNs() : 0));
+        streams.setIntervalNs(pacer.getBaseIntervalNs());
     }
 
     /** Releases the outputs of committed batches, in order. Returns whether there were any. */
     public boolean releaseBatches(long commitIndex, long confirmedRound, long nowNs) {
         int batchCount = batchesInFlight.size();
         while (!batchesInFlight.isEmpty() && isReleasable(batchesInFlight.getFirst(), commitIndex, confirmedRound)) {
-            cycle.recordRelease(openBatchNumber - batchesInFlight.size(), nowNs);
             Batch batch = batchesInFlight.removeFirst();
             if (batch.logged) {
                 store.getResults().commitThrough(batch.requiredIndex);

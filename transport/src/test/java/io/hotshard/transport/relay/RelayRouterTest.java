@@ -58,16 +58,29 @@ final class RelayRouterTest {
     }
 
     @Test
-    void holdsBurstForQuarterOfIntervalAfterFirstAnswer() {
-        Client client = new Client().sendCall();
-        assertEquals(1, collectAttempts().size());
-
-        answerLastFrame(1, 8);
-        client.sendCall();
-        assertEquals(1, collectAttempts().size());
-
-        answerLastFrame(1, 8);
+    void holdsBurstUntilAllAnsweredClientsHaveSent() {
+        Client first = new Client().sendCall();
+        Client second = new Client().sendCall();
         assertEquals(2, collectAttempts().size());
+        answerLastFrame(1, 12);
+
+        first.sendCall();
+        assertEquals(2, collectAttempts().size());
+        second.sendCall();
+        assertEquals(4, collectAttempts().size());
+    }
+
+    @Test
+    void holdsBurstForAtMostHalfOfIntervalAfterFirstAnswer() {
+        Client client = new Client().sendCall();
+        new Client().sendCall();
+        assertEquals(2, collectAttempts().size());
+        answerLastFrame(1, 4);
+
+        client.sendCall();
+        assertEquals(2, collectAttempts().size());
+        answerLastFrame(1, 4);
+        assertEquals(3, collectAttempts().size());
     }
 
     @Test
