@@ -1,6 +1,6 @@
-# In a large crowd, calls to quiet partitions are refused with the hot one's
+# In a large crowd, calls to quiet partitions were refused with the hot one's
 
-**Found by** independent testing of the clients, by a model. a1e7bf5d has it too. It is open.
+**Found by** independent testing of the clients, by a model. a1e7bf5d has it too.
 
 **Symptom.** 1,000 Java clients overloaded one partition twofold, with automatic isolation off. Of their calls to the shard's other partitions, 20 to 34%
 failed. With 8 clients none did.
@@ -11,4 +11,9 @@ failed. With 8 clients none did.
 1,000 clients. But the model also failed with 8 clients, so it showed nothing, and both were discarded. A quiet call that finds no backlog
 would still need credit, so a complete fix probably needs the leader to name its hot partition.
 
-**Test.** `QuietPartitionTest.overtakesSmallBacklog` is expected to fail.
+**Fix.** The discarded idea was right. In the full simulator, with a load of 2.5 times the capacity, 2, 207 and 204 of 600 quiet calls failed with 8, 320
+and 2,000 clients. Now a client finds the partition with two thirds of its recent calls (`DominantPartition`). While the shard is overloaded or calls wait, up
+to four calls to other partitions precede the backlog, may use the reserve credit, and are not shed. None of the 600 then failed, and the hot partition's
+goodput stayed within 1%. The leader names no partition. This was not repeated on real nodes.
+
+**Tests.** `QuietPartitionTest`, `QuietPartitionScenarioTest`.

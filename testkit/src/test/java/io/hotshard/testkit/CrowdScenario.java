@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import java.util.stream.LongStream;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Outcome;
@@ -51,6 +52,7 @@ final class CrowdScenario implements AutoCloseable {
     private final List<SimulatedClient> hotClients;
     private final List<SimulatedClient> backgroundClients;
     private final Map<TransactionFunction<?, ?>, CallRecorder> recorders = new HashMap<>();
+    private @Nullable CallRecorder quietCalls;
     private int pendingCallCount;
     private long minOrderCount;
     private long maxOrderCount;
@@ -103,6 +105,20 @@ final class CrowdScenario implements AutoCloseable {
                 hotShard.getTerm() - startTerm);
     }
 
+    /** Makes the hot clients also call the hot shard's other events, and returns the recorder of those calls. */
+    CallRecorder scheduleQuietCalls(int callsPerSecond, int secondCount) {
+        quietCalls = new CallRecorder(events.getMonotonicNs(), secondCount);
+        long[] eventIds = LongStream.iterate(EVENT_ID + 1, id -> id + 1)
+                .filter(id -> cluster.getShard(cluster.getDirectory().findShardId(CrowdApplication.EVENT.hashPartition(id))).equals(hotShard))
+                .limit((long) callsPerSecond * secondCount)
+                .toArray();
+        for (int index = 0; index < eventIds.length; index++) {
+            Call call = new Call(hotClients.get(random.nextInt(hotClients.size())), application.hold, new Request(eventIds[index], 1));
+            events.schedule(index * 1_000L * EventQueue.MS / callsPerSecond, () -> call.submitCall(null));
+        }
+        return quietCalls;
+    }
+
     /** Waits for all calls, and checks the event's order count against their results and NOT_APPLIED errors. */
     void auditOrders() {
         recorders.replaceAll((_, _) -> new CallRecorder(events.getMonotonicNs(), 1));
@@ -152,7 +168,7 @@ final class CrowdScenario implements AutoCloseable {
     }
 
     private CallRecorder getRecorder(TransactionFunction<?, ?> function) {
-        return Objects.requireNonNull(recorders.get(function));
+        return Objects.requireNonNull(function.equals(application.hold) ? quietCalls : recorders.get(function));
     }
 
     /** Starts a Poisson process of calls that ends at endNs. */

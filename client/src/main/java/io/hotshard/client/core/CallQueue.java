@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unsent calls of one priority to one shard. Those that a burst leaves behind for lack of credit are the backlog,
  * which serves partitions round-robin. While a few partitions make up the backlog, the calls of all others overtake it.
+ * A client of a large crowd has too short a backlog to show that, so calls also overtake those of a {@link DominantPartition}.
  *
  * <p>A backlog is served in order, however large, unless it gains calls while the shard reports overload. The newest calls are
  * then sent first, since they have the most time left, and any that has waited OVERLOAD_WAIT_NS is refused. That lasts
@@ -34,14 +35,20 @@ final class CallQueue {
     /** In a thinner backlog no partition is hot, and overtaking would starve it. */
     private static final int MIN_CALLS_PER_HOT_PARTITION = 4;
 
+    /** More than this are a backlog of their own, which must be shed. */
+    private static final int MAX_QUIET_CALL_COUNT = 4;
+
     private final long overloadDetectionWaitNs;
     /** Calls whose attempt was lost, as in a failover. They have waited longest, so they precede all others. */
     private final Queue<PendingCall<?>> lostCalls = new ArrayDeque<>(0);
+    /** The calls that overtake those of the dominant partition. They never join the backlog. */
+    private final Queue<PendingCall<?>> quietCalls = new ArrayDeque<>(0);
     /** The other calls since the last burst, except those that joined the backlog. */
     private final Queue<PendingCall<?>> newCalls = new ArrayDeque<>();
 
     private final Map<Long, Deque<PendingCall<?>>> backlogsByPartition = new HashMap<>();
     private final Queue<Deque<PendingCall<?>>> serviceOrder = new ArrayDeque<>();
+    private final DominantPartition dominantPartition = new DominantPartition();
     private int callCount;
     private int peakCallCount;
     private int unreportedRefusalCount;
@@ -66,7 +73,7 @@ final class CallQueue {
 
     /** Returns how many of the next calls overtake a backlog, and so may use the reserve credit. */
     int countOvertakingCalls() {
-        return serviceOrder.isEmpty() ? 0 : newCalls.size();
+        return quietCalls.size() + (serviceOrder.isEmpty() ? 0 : newCalls.size());
     }
 
     /** Returns the number of calls refused since the last call of this method. */
@@ -84,6 +91,8 @@ final class CallQueue {
         }
         if (call.outcome == Outcome.UNKNOWN) {
             lostCalls.add(call);
+        } else if (dominantPartition.recordCall(call.getPartitionHash()) && canOvertakeDominantPartition(call)) {
+ quietCalls.add(call);
         } else if (serviceOrder.isEmpty() || canOvertakeBacklog(call)) {
             newCalls.add(call);
         } else {
@@ -115,6 +124,9 @@ final class CallQueue {
         if (!lostCalls.isEmpty()) {
             return lostCalls.peek();
         }
+ if (!quietCalls.isEmpty()) {
+ return quietCalls.peek();
+ }
         while (newCalls.isEmpty() && !serviceOrder.isEmpty()) {
             Deque<PendingCall<?>> backlog = serviceOrder.element();
             if (!shouldRefuse(backlog.getFirst(), nowNs)) {
@@ -129,7 +141,7 @@ final class CallQueue {
 
     /** Removes the call that {@link #findNextCall} returned. */
     void removeNextCall(PendingCall<?> call) {
-        if (lostCalls.poll() != null || newCalls.poll() != null) {
+        if (lostCalls.poll() != null || quietCalls.poll() != null || newCalls.poll() != null) {
             callCount--;
         } else if (removeFromBacklog(call)) {
             serviceOrder.add(serviceOrder.remove());
@@ -168,6 +180,7 @@ final class CallQueue {
         int initialSize = removedCalls.size();
         Predicate<PendingCall<?>> remover = call -> filter.test(call) && removedCalls.add(call);
         lostCalls.removeIf(remover);
+ quietCalls.removeIf(remover);
         newCalls.removeIf(remover);
         serviceOrder.forEach(backlog -> backlog.removeIf(remover));
         serviceOrder.removeIf(Queue::isEmpty);
@@ -179,8 +192,14 @@ final class CallQueue {
         return replyTimeNs * 3 / 2;
     }
 
+    private boolean canOvertakeDominantPartition(PendingCall<?> call) {
+        return (shardOverloaded || !serviceOrder.isEmpty())
+                && quietCalls.size() < MAX_QUIET_CALL_COUNT
+                && !backlogsByPartition.containsKey(call.getPartitionHash());
+    }
+
     private boolean canOvertakeBacklog(PendingCall<?> call) {
-        return callCount - lostCalls.size() - newCalls.size() >= MIN_CALLS_PER_HOT_PARTITION * serviceOrder.size()
+        return callCount - lostCalls.size() - quietCalls.size() - newCalls.size() >= MIN_CALLS_PER_HOT_PARTITION * serviceOrder.size()
                 && !backlogsByPartition.containsKey(call.getPartitionHash());
     }
 

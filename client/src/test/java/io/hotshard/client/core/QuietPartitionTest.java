@@ -7,8 +7,6 @@ import io.hotshard.api.Result;
 import io.hotshard.client.EchoApplication;
 import io.hotshard.client.EchoApplication.Message;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All earlier calls of a client went to one partition, and some of them wait for credit. */
 final class QuietPartitionTest {
@@ -22,9 +20,6 @@ final class QuietPartitionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each client of a large crowd holds too few calls to identify the hot partition",
-            withExceptions = AssertionFailedError.class)
     void overtakesSmallBacklog() {
         checkOvertaking(2);
     }
