@@ -19,8 +19,9 @@ one result takes about 45 ms of CPU time. The replicas' loops waited for a CPU f
 2. A front end formats a result in the callback of its reply, and does not yield between replies. From two loops on, that loop
    runs no replica. With one loop, which is the default on one core, it delays the heartbeats.
 
-**Not fixed.** `-Xms1g` removed the first cause, but adds 512 MiB to every node, also in local clusters, so it is left to the
-operator. A task or a thread for each large result would remove the second. It was not tried: formatting in the callback is what
-stops the node from reading replies faster than it formats them, so a queue would need its own memory limit.
+**Fix of the second.** `ResultFormatter` formats results above 64 KiB on a thread of their own. Formatting in the callback had kept the node from reading
+replies faster than it formats them, so beyond 32 MiB of waiting results it answers `OVERLOADED`, as it does for unread responses. The runs above were not repeated.
 
-**Tests.** `LargeResultTest` has one for each cause, both expected to fail. They check the causes, not the elections.
+**The first is open.** `-Xms1g` removes it, but adds 512 MiB of resident memory to every node, so that a node would need over 1 GiB besides its rows.
+
+**Tests.** `LargeResultTest` has one for each cause. They check the causes, not the elections.

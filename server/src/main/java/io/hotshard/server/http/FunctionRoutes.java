@@ -39,6 +39,7 @@ public final class FunctionRoutes {
     private final PositionHeader positionHeader;
     private final LongSupplier loadSupplier;
     private final HttpCallMonitor monitor;
+    private final ResultFormatter formatter = new ResultFormatter();
 
     /** The suppliers are called for each request, on the connection's event loop. */
     public FunctionRoutes(
@@ -113,7 +114,7 @@ public final class FunctionRoutes {
         return CompletableFuture.completedFuture(call)
                 .thenCompose(_ -> JsonCallForwarder.fetchResult(
                         call, schemas, callerFactory.apply(positions), ClientOptions.DEFAULT.timeout()))
-                .thenApply(result -> schemas.formatResult(call.getFunctionName(), result))
+                .thenCompose(result -> formatter.formatResult(result, bytes -> schemas.formatResult(call.getFunctionName(), bytes)))
                 .handle((json, wrappedFailure) -> {
                     Throwable failure = wrappedFailure == null ? null : wrappedFailure.getCause();
                     boolean isCancelled = call.isCancellation()

@@ -48,9 +48,6 @@ final class LargeResultTest implements Application {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a front end formats each result in the callback of its reply",
-            withExceptions = AssertionFailedError.class)
     void yieldsLoopBetweenLargeResults() {
         List<CompletableFuture<byte[]>> replies = new ArrayList<>();
         FunctionRoutes.FunctionCaller caller = (_, _) -> {
