@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when each follower is sent new entries. The followers that complete a quorum get them at once. The others
  * get several in one frame, and so share one fsync among them, unless a commit is overdue. The first to acknowledge
- * then takes the slow follower's position. Among equals, the one on the less loaded node comes first. See
+ * then takes the slow follower's position. Among equals, the one on the less loaded node comes first. The longest log wins an
+ * election, so one follower that is fit to lead also gets the entries at once. See
  * journal/design/threading.md.
  */
 final class EntrySender {
@@ -53,10 +54,13 @@ final class EntrySender {
         sortReplicators();
         long deadlineNs = Long.MAX_VALUE;
         int missingCount = replicators.countRequiredFollowers() + (isOwnLogBehind() ? 1 : 0);
+        boolean hasSuccessor = false;
         AppendFrame sharedFrame = null;
         for (Replicator replicator : preferredReplicators) {
             replicator.setMaxSendableIndex(computeMaxSendableIndex(replicator));
-            boolean deferrable = replicator.canAcknowledgePromptly() && missingCount-- <= 0;
+            boolean deferrable = replicator.canAcknowledgePromptly() && missingCount-- <= 0
+ && (hasSuccessor || !replicator.isElectable());
+ hasSuccessor |= replicator.isElectable();
             long sendTimeNs = deferrable ? getDeferredSendTimeNs(replicator) : 0;
             if (replicator.isArbiter()) {
                 sendTimeNs = getArbiterSendTimeNs(replicator);

@@ -267,6 +267,10 @@ final class Replicator {
         return diskSlow;
     }
 
+    boolean isElectable() {
+ return electable;
+ }
+
     boolean canTakeOver() {
         return isVerified() && electable && isCaughtUp();
     }

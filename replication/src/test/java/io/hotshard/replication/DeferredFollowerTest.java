@@ -56,6 +56,19 @@ class DeferredFollowerTest {
     }
 
     @Test
+    void defersNoSuccessorBehindLastResort() {
+        cluster.getNode(1).diskStepNs /= 2;
+        appendOneBatchPerMs();
+        cluster.getNode(1).replica.setLastResort(true);
+        cluster.runForMs(100);
+        appends.clear();
+
+        appendOneBatchPerMs();
+
+        assertEquals(BATCH_COUNT, countAppends(2));
+    }
+
+    @Test
     void defersNoFollowerWhileOwnLogStalls() {
         appendOneBatchPerMs();
         leader.setLogStalled(true);
