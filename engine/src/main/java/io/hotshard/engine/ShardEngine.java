@@ -272,7 +272,7 @@ public final class ShardEngine implements StateMachine {
     /** Executes calls and drives the replica. Returns the monotonic time by which to call it again. */
     public long poll() {
         long nowNs = context.clock().getMonotonicNs();
-        callStatistics.advanceTime(nowNs, queue.getRefusedCallCount());
+        callStatistics.advanceTime(nowNs, queue.getRefusedCallCount(), leader != null && !queue.isEmpty());
         if (leader != null) {
             leader.runSlice(canExecute(leader, nowNs));
         }

@@ -23,9 +23,9 @@ public final class CallStatistics {
     private long failedScheduledCallCount;
 
     /** refusedCallCount is the shard's total so far. */
-    public void advanceTime(long nowNs, long refusedCallCount) {
+    public void advanceTime(long nowNs, long refusedCallCount, boolean hasQueuedCalls) {
         timeNs = nowNs;
-        partitions.advanceWindow(nowNs, refusedCallCount);
+        partitions.advanceWindow(nowNs, refusedCallCount, hasQueuedCalls);
     }
 
     /** Returns the start of the executor's current slice. */

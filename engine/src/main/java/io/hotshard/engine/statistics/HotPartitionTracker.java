@@ -46,6 +46,8 @@ final class HotPartitionTracker {
     /** Whether the last window had refusals. Few calls may execute, so the first ones of this window are all sampled. */
     private boolean isOverloaded;
 
+    /** The last time at which a call was sampled or none was queued. */
+    private long lastProgressNs;
     private int callsUntilSample;
 
     /** Returns whether the caller must pass its call to {@link #addSample}. */
@@ -56,6 +58,7 @@ final class HotPartitionTracker {
     void addSample(PartitionKind kind, long hash, long nowNs) {
         int interval = isOverloaded && estimatedCallCount < SAMPLE_INTERVAL ? 1 : SAMPLE_INTERVAL;
         callsUntilSample = interval - 1;
+ lastProgressNs = nowNs;
         Partition partition = partitionsByHash.computeIfAbsent(hash, _ -> new Partition(kind, hash));
         partition.sampleCount++;
         partition.estimatedCallCount += interval;
@@ -77,7 +80,10 @@ final class HotPartitionTracker {
         return null;
     }
 
-    void advanceWindow(long nowNs, long refusedCallCount) {
+    void advanceWindow(long nowNs, long refusedCallCount, boolean hasQueuedCalls) {
+ if (!hasQueuedCalls) {
+ lastProgressNs = nowNs;
+ }
         if (nowNs - windowStartNs < WINDOW_NS) {
             return;
         }
@@ -90,7 +96,8 @@ final class HotPartitionTracker {
                 .sorted(Comparator.comparingLong(counted -> -estimateCallsPerSecond(counted, nowNs)))
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
-        hotPartitions = busiest.stream()
+        boolean isStalled = busiest.isEmpty() && nowNs - lastProgressNs >= WINDOW_NS / 2;
+        hotPartitions = isStalled ? hotPartitions.stream().map(hot -> hot.withoutReplies(refusalsPerSecond)).toList() : busiest.stream()
                 .map(counted -> summarizePartition(counted, refusalsPerSecond, nowNs))
                 .toList();
         countedPartitions.clear();

@@ -49,7 +49,7 @@ final class CallStatisticsTest {
     @Test
     void countsRareRepliesOfHotPartitionExactlyUntilItCools() {
         for (long nowNs = 0; nowNs <= 2_000 * MS; nowNs += 100 * MS) {
-            statistics.advanceTime(nowNs, 118 * nowNs / MS);
+            statistics.advanceTime(nowNs, 118 * nowNs / MS, false);
             addReply(batch, BUY, 42, nowNs, OK);
             addReply(batch, REFUND, 42, nowNs, OK);
             addReply(batch, BUY, 42, nowNs, ERROR);
@@ -67,7 +67,9 @@ final class CallStatisticsTest {
         assertEquals(new HotPartition.Replies(20, 5_000, 10, 2.048 * 1.5, 2.048 * 1.99), hot.replies());
         assertEquals(118_000, hot.shardRefusalsPerSecond());
 
-        statistics.advanceTime(3_000 * MS, 236_000);
+        statistics.advanceTime(3_000 * MS, 236_000, true);
+        assertEquals(List.of(hot.withoutReplies(0)), statistics.getHotPartitions(), "while its calls are stalled");
+        statistics.advanceTime(4_000 * MS, 236_000, false);
         assertEquals(List.of(), statistics.getHotPartitions());
     }
 
