@@ -65,6 +65,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Shards whose histories disagree](design/shard-history.md)
 - [Shard time](design/shard-time.md)
 - [The simulator and the history checker](design/simulator.md)
+- [Slow leaders hand over](design/slow-leaders.md)
 - [Stored formats across releases](design/stored-formats.md)
 - [Streams of calls, with credits](design/streams.md)
 - [Threads, sockets, batches and JVM options of a node](design/threading.md)
@@ -230,6 +231,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [After `connectToPartition`, bulk calls with the admin token were denied](bugs/network/bulk-call-uses-relay.md)
 - [`restartSafe` missed a cut between two followers](bugs/network/cut-between-followers.md)
 - [A follower that was cut from its leader stayed behind](bugs/network/cut-follower-stays-behind.md)
+- [Behind a TCP proxy, a dead connection between nodes was never replaced](bugs/network/dead-connection-behind-proxy.md)
 - [The Java client's detour took 1.3 s on any real link](bugs/network/detour-after-partial-frame.md)
 - [A client repeated waiting calls through a follower although the leader answered](bugs/network/detour-repeats-parked-calls.md)
 - [The Java client's detours wasted a very slow link](bugs/network/detour-wastes-slow-link.md)
@@ -303,7 +305,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)
-- [A leader with a slow CPU keeps leading (open)](bugs/replication/slow-leader-keeps-leading.md)
+- [A leader with a slow CPU kept leading](bugs/replication/slow-leader-keeps-leading.md)
 - [A batch of slow ticketing calls deposed its leader](bugs/replication/slow-round-causes-election.md)
 - [A shard's only replica took damage to its last commit for a torn write](bugs/replication/sole-voter-loses-last-group.md)
 
@@ -311,7 +313,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [Clients changed values silently](bugs/requests/changed-values.md)
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
-- [In a large crowd, calls to quiet partitions are refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
+- [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
 - [`HIGH` calls of a large crowd waited for credit and for answers](bugs/requests/high-priority-latency.md)

@@ -1,4 +1,4 @@
-# A leader with a slow CPU keeps leading (open)
+# A leader with a slow CPU kept leading
 
 **Found by** a model that reviewed the limits in [placement.md](../../design/placement.md).
 
@@ -19,4 +19,4 @@ It was not kept. It passes the test but misses the third case, which is the usua
 CPU from costlier calls, and would then move an overloaded shard to a replica that has not compiled them. A fix needs a measure of
 speed that followers report, such as the time to apply a batch, and so a change of the replication protocol.
 
-**Test.** `SlowLeaderTest` is expected to fail.
+**Fix.** [Replicas compare their speeds](../../design/slow-leaders.md). `SlowLeaderTest` has these three cases, and costlier calls.

@@ -58,9 +58,10 @@ final class EntrySender {
         AppendFrame sharedFrame = null;
         for (Replicator replicator : preferredReplicators) {
             replicator.setMaxSendableIndex(computeMaxSendableIndex(replicator));
-            boolean deferrable = replicator.canAcknowledgePromptly() && missingCount-- <= 0
- && (hasSuccessor || !replicator.isElectable());
- hasSuccessor |= replicator.isElectable();
+            boolean deferrable = replicator.canAcknowledgePromptly()
+                    && missingCount-- <= 0
+                    && (hasSuccessor || !replicator.isElectable());
+            hasSuccessor |= replicator.isElectable();
             long sendTimeNs = deferrable ? getDeferredSendTimeNs(replicator) : 0;
             if (replicator.isArbiter()) {
                 sendTimeNs = getArbiterSendTimeNs(replicator);

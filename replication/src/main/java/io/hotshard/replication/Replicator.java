@@ -268,8 +268,8 @@ final class Replicator {
     }
 
     boolean isElectable() {
- return electable;
- }
+        return electable;
+    }
 
     boolean canTakeOver() {
         return isVerified() && electable && isCaughtUp();

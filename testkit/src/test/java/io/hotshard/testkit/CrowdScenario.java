@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import java.util.stream.LongStream;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Outcome;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,11 +109,16 @@ final class CrowdScenario implements AutoCloseable {
     CallRecorder scheduleQuietCalls(int callsPerSecond, int secondCount) {
         quietCalls = new CallRecorder(events.getMonotonicNs(), secondCount);
         long[] eventIds = LongStream.iterate(EVENT_ID + 1, id -> id + 1)
-                .filter(id -> cluster.getShard(cluster.getDirectory().findShardId(CrowdApplication.EVENT.hashPartition(id))).equals(hotShard))
+                .filter(id -> cluster.getShard(
+                                cluster.getDirectory().findShardId(CrowdApplication.EVENT.hashPartition(id)))
+                        .equals(hotShard))
                 .limit((long) callsPerSecond * secondCount)
                 .toArray();
         for (int index = 0; index < eventIds.length; index++) {
-            Call call = new Call(hotClients.get(random.nextInt(hotClients.size())), application.hold, new Request(eventIds[index], 1));
+            Call call = new Call(
+                    hotClients.get(random.nextInt(hotClients.size())),
+                    application.hold,
+                    new Request(eventIds[index], 1));
             events.schedule(index * 1_000L * EventQueue.MS / callsPerSecond, () -> call.submitCall(null));
         }
         return quietCalls;

@@ -92,7 +92,7 @@ final class CallQueue {
         if (call.outcome == Outcome.UNKNOWN) {
             lostCalls.add(call);
         } else if (dominantPartition.recordCall(call.getPartitionHash()) && canOvertakeDominantPartition(call)) {
- quietCalls.add(call);
+            quietCalls.add(call);
         } else if (serviceOrder.isEmpty() || canOvertakeBacklog(call)) {
             newCalls.add(call);
         } else {
@@ -124,9 +124,9 @@ final class CallQueue {
         if (!lostCalls.isEmpty()) {
             return lostCalls.peek();
         }
- if (!quietCalls.isEmpty()) {
- return quietCalls.peek();
- }
+        if (!quietCalls.isEmpty()) {
+            return quietCalls.peek();
+        }
         while (newCalls.isEmpty() && !serviceOrder.isEmpty()) {
             Deque<PendingCall<?>> backlog = serviceOrder.element();
             if (!shouldRefuse(backlog.getFirst(), nowNs)) {
@@ -180,7 +180,7 @@ final class CallQueue {
         int initialSize = removedCalls.size();
         Predicate<PendingCall<?>> remover = call -> filter.test(call) && removedCalls.add(call);
         lostCalls.removeIf(remover);
- quietCalls.removeIf(remover);
+        quietCalls.removeIf(remover);
         newCalls.removeIf(remover);
         serviceOrder.forEach(backlog -> backlog.removeIf(remover));
         serviceOrder.removeIf(Queue::isEmpty);
@@ -199,7 +199,8 @@ final class CallQueue {
     }
 
     private boolean canOvertakeBacklog(PendingCall<?> call) {
-        return callCount - lostCalls.size() - quietCalls.size() - newCalls.size() >= MIN_CALLS_PER_HOT_PARTITION * serviceOrder.size()
+        return callCount - lostCalls.size() - quietCalls.size() - newCalls.size()
+                        >= MIN_CALLS_PER_HOT_PARTITION * serviceOrder.size()
                 && !backlogsByPartition.containsKey(call.getPartitionHash());
     }
 

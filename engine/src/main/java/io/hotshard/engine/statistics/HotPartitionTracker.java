@@ -48,6 +48,7 @@ final class HotPartitionTracker {
 
     /** The last time at which a call was sampled or none was queued. */
     private long lastProgressNs;
+
     private int callsUntilSample;
 
     /** Returns whether the caller must pass its call to {@link #addSample}. */
@@ -58,7 +59,7 @@ final class HotPartitionTracker {
     void addSample(PartitionKind kind, long hash, long nowNs) {
         int interval = isOverloaded && estimatedCallCount < SAMPLE_INTERVAL ? 1 : SAMPLE_INTERVAL;
         callsUntilSample = interval - 1;
- lastProgressNs = nowNs;
+        lastProgressNs = nowNs;
         Partition partition = partitionsByHash.computeIfAbsent(hash, _ -> new Partition(kind, hash));
         partition.sampleCount++;
         partition.estimatedCallCount += interval;
@@ -81,9 +82,9 @@ final class HotPartitionTracker {
     }
 
     void advanceWindow(long nowNs, long refusedCallCount, boolean hasQueuedCalls) {
- if (!hasQueuedCalls) {
- lastProgressNs = nowNs;
- }
+        if (!hasQueuedCalls) {
+            lastProgressNs = nowNs;
+        }
         if (nowNs - windowStartNs < WINDOW_NS) {
             return;
         }
@@ -97,9 +98,13 @@ final class HotPartitionTracker {
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
         boolean isStalled = busiest.isEmpty() && nowNs - lastProgressNs >= WINDOW_NS / 2;
-        hotPartitions = isStalled ? hotPartitions.stream().map(hot -> hot.withoutReplies(refusalsPerSecond)).toList() : busiest.stream()
-                .map(counted -> summarizePartition(counted, refusalsPerSecond, nowNs))
-                .toList();
+        hotPartitions = isStalled
+                ? hotPartitions.stream()
+                        .map(hot -> hot.withoutReplies(refusalsPerSecond))
+                        .toList()
+                : busiest.stream()
+                        .map(counted -> summarizePartition(counted, refusalsPerSecond, nowNs))
+                        .toList();
         countedPartitions.clear();
         busiest.forEach(
                 counted -> countedPartitions.add(new CountedPartition(counted.hash(), new ReplyCounter(), nowNs)));

@@ -114,7 +114,8 @@ public final class FunctionRoutes {
         return CompletableFuture.completedFuture(call)
                 .thenCompose(_ -> JsonCallForwarder.fetchResult(
                         call, schemas, callerFactory.apply(positions), ClientOptions.DEFAULT.timeout()))
-                .thenCompose(result -> formatter.formatResult(result, bytes -> schemas.formatResult(call.getFunctionName(), bytes)))
+                .thenCompose(result ->
+                        formatter.formatResult(result, bytes -> schemas.formatResult(call.getFunctionName(), bytes)))
                 .handle((json, wrappedFailure) -> {
                     Throwable failure = wrappedFailure == null ? null : wrappedFailure.getCause();
                     boolean isCancelled = call.isCancellation()

@@ -16,8 +16,8 @@ final class ResultFormatter {
     /** No further result is queued beyond this, which is about two seconds of work. */
     static final long MAX_QUEUED_BYTES = 32 << 20;
 
-    private static final Executor EXECUTOR =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("result-formatter").daemon().factory());
+    private static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("result-formatter").daemon().factory());
 
     private final AtomicLong queuedBytes = new AtomicLong();
 

@@ -18,6 +18,9 @@ final class CpuSpeedMeter implements AutoCloseable {
     /** The median follows a change after four samples, and ignores a shorter stall. */
     private static final int SAMPLE_COUNT = 7;
 
+    /** On shared cores a busy node waits up to 30% of the time, and an idle one hardly at all, although neither is faster. */
+    private static final int MIN_CONTENDED_PERCENT = 40;
+
     private static final int PROBE_STEP_COUNT = 100_000;
     /** A shift, an exclusive or and a multiplication. */
     private static final int CYCLES_PER_STEP = 5;
@@ -60,7 +63,10 @@ final class CpuSpeedMeter implements AutoCloseable {
         previousTimes = times;
         int stolenPercent = interval.computeStolenPercent();
         int contendedPercent = interval.computeContendedPercent(coreCount);
-        long speed = measureClockRateMhz() * (100 - stolenPercent) * (100 - contendedPercent) / 10_000;
+        long speed = measureClockRateMhz()
+                * (100 - stolenPercent)
+                * (100 - (contendedPercent >= MIN_CONTENDED_PERCENT ? contendedPercent : 0))
+                / 10_000;
         samples.add(new CpuStatus(Math.clamp(speed, 1, Short.MAX_VALUE), stolenPercent, contendedPercent));
         if (samples.size() == SAMPLE_COUNT) {
             status = new CpuStatus(

@@ -18,15 +18,21 @@ final class ResultFormatterTest {
         byte[] largeResult = new byte[ResultFormatter.MAX_INLINE_BYTES + 1];
         CompletableFuture<byte[]> blockingJson = new CompletableFuture<>();
         var _ = formatter.formatResult(largeResult, _ -> blockingJson.join());
-        CompletableFuture<byte[]> queued = formatter.formatResult(new byte[(int) ResultFormatter.MAX_QUEUED_BYTES], UnaryOperator.identity());
+        CompletableFuture<byte[]> queued =
+                formatter.formatResult(new byte[(int) ResultFormatter.MAX_QUEUED_BYTES], UnaryOperator.identity());
 
         CompletableFuture<byte[]> dropped = formatter.formatResult(largeResult, UnaryOperator.identity());
         CompletableFuture<byte[]> inline = formatter.formatResult(smallResult, UnaryOperator.identity());
         blockingJson.complete(largeResult);
         queued.join();
 
-        assertEquals(ErrorCode.OVERLOADED, assertInstanceOf(HotshardException.class, dropped.exceptionNow()).getErrorCode());
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                assertInstanceOf(HotshardException.class, dropped.exceptionNow())
+                        .getErrorCode());
         assertSame(smallResult, inline.resultNow());
-        assertSame(largeResult, formatter.formatResult(largeResult, UnaryOperator.identity()).join());
+        assertSame(
+                largeResult,
+                formatter.formatResult(largeResult, UnaryOperator.identity()).join());
     }
 }
