@@ -14,12 +14,14 @@ application's jar ended a round earlier, and the bundled application has none. L
 
 **Cost.** One read of the clock for eight calls. It was not benchmarked.
 
-**Still open.** Each leader with slow calls still holds its loop for 20 ms plus up to seven calls, and the leaders of a loop add up.
+**That was not enough.** Each leader with slow calls still held its loop for 20 ms plus up to seven calls, and the leaders of a loop add up.
 In the simulator, simultaneous batches of 64 calls of 2 ms caused elections from four leaders on one loop, and none with two or three.
-`SharedLoopElectionTest.keepsTwelveLeadersOnOneLoop` is expected to fail.
 
 A trial that read the clock after every call and ended a round after 2 ms had no election with up to 24 leaders. It was not kept, because
 its effect on throughput and fairness was not measured. From the code, a round that ends among parked calls starts no new call, and a backlog of
 parked calls of 16 µs each would then end every round that way. Each source of work needs its own time limit first.
 
-**Test.** `SlowRoundTest`, for new and for parked calls.
+**Second fix.** Parked calls get 6 ms, and new calls then get 3 ms of their own. The clock is still read once for eight calls, but first after the
+second call. That adds one read to a round, which was not benchmarked. Twelve leaders on one loop then had no election.
+
+**Tests.** `SlowRoundTest`, for new and for parked calls, and `SharedLoopElectionTest`.

@@ -47,9 +47,9 @@ final class Leader {
     /** Bounds a slice where time stands still, as it does in a simulation. */
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
-    /** Ends a round of slow calls well before the election timeout, also if the application has no monitor. */
-    private static final long MAX_ROUND_NS = 20_000_000;
-    /** Reading the clock costs a noticeable part of a fast call. */
+    /** Ends a quantum of slow calls, so that those of all leaders on a thread stay well below the election timeout. */
+    private static final long MAX_QUANTUM_NS = 3_000_000;
+    /** Reading the clock costs a noticeable part of a fast call. The first read follows the second call of a quantum. */
     private static final int CALLS_PER_CLOCK_READ = 8;
 
     private static final int CALLS_PER_QUANTUM = 32;
@@ -465,8 +465,11 @@ final class Leader {
         for (int count = 0; count < resumeLimit && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
             cycle.recordResumedCall();
-            if (!canStartCall() || isRoundOverdue(count + 1, nowNs)) {
+            if (!canStartCall()) {
                 return;
+            }
+            if (isQuantumOverdue(count + 1, nowNs + 2 * MAX_QUANTUM_NS)) {
+                break;
             }
         }
         if (isTimeHeld) {
@@ -480,16 +483,17 @@ final class Leader {
         if (executor.countDecodedCalls() == 0) {
             decodeGroup(nowNs);
         }
+        long deadlineNs = clock.getMonotonicNs() + MAX_QUANTUM_NS;
         for (int count = 0; executor.countDecodedCalls() > 0 && canStartCall(); count++) {
             executor.startDecodedCall();
-            if (isRoundOverdue(count + 1, nowNs)) {
+            if (isQuantumOverdue(count + 1, deadlineNs)) {
                 return;
             }
         }
     }
 
-    private boolean isRoundOverdue(int callCount, long roundStartNs) {
-        return callCount % CALLS_PER_CLOCK_READ == 0 && clock.getMonotonicNs() - roundStartNs >= MAX_ROUND_NS;
+    private boolean isQuantumOverdue(int callCount, long deadlineNs) {
+        return callCount % CALLS_PER_CLOCK_READ == 2 && clock.getMonotonicNs() >= deadlineNs;
     }
 
     private void decodeGroup(long nowNs) {

@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The leaders on one event loop each get a batch of slow calls at the same time. Times are simulated. */
 final class SharedLoopElectionTest {
@@ -43,9 +41,6 @@ final class SharedLoopElectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each leader limits only its own round, so the rounds of a loop add up to the election timeout",
-            withExceptions = AssertionFailedError.class)
     void keepsTwelveLeadersOnOneLoop() {
         assertEquals(0, countElections(12), "electionCount");
     }
