@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.storage.log.LogPosition;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks the safety invariants after every input of every node. */
@@ -16,6 +18,7 @@ final class InvariantChecker {
     private final TreeMap<Long, Long> committedTermsByIndex = new TreeMap<>(Map.of(0L, 0L));
     private final Map<Long, Long> digestsByIndex = new HashMap<>();
 
+    private final Map<LogPosition, Set<Integer>> copyNodeIdsByPosition = new HashMap<>();
     long confirmedReadCount;
     boolean enabled = true;
 
@@ -43,15 +46,41 @@ final class InvariantChecker {
             return;
         }
         checkSingleLeader(node);
+        checkCopies(node);
         checkCommittedEntries(node);
-        checkAppliedState(node);
+        if (!node.arbiter) {
+            checkAppliedState(node);
+        }
         checkConfirmedReads(node);
     }
 
     private void checkSingleLeader(TestNode node) {
         if (node.replica.getLeaderNodeId() == node.nodeId) {
+            assertFalse(node.arbiter, "an arbiter leads");
             long term = node.replica.getTerm();
             assertSame(leadersByTerm.computeIfAbsent(term, _ -> node.replica), node.replica, "leader of term=" + term);
+        }
+    }
+
+    /** Fails unless a majority of each data set has synced a newly committed entry. */
+    private void checkCopies(TestNode node) {
+        long firstIndex =
+                Math.max(node.checkedDurableIndex, node.log.getStartPosition().index()) + 1;
+        for (long index = firstIndex; index <= node.log.getDurableIndex() && !node.arbiter; index++) {
+            copyNodeIdsByPosition
+                    .computeIfAbsent(RaftLog.getPosition(node.log, index), _ -> new HashSet<>())
+                    .add(node.nodeId);
+        }
+        node.checkedDurableIndex = node.log.getDurableIndex();
+        long commitIndex = node.replica.getCommitIndex();
+        if (commitIndex > getCommitIndex()
+                && node.replica.getLeaderNodeId() == node.nodeId
+                && node.replica.hasArbiter()) {
+            Set<Integer> nodeIds =
+                    copyNodeIdsByPosition.getOrDefault(RaftLog.getPosition(node.log, commitIndex), Set.of());
+            assertTrue(
+                    nodeIds.size() > node.getMembership().dataNodeIds().size() / 2,
+                    "commitIndex=" + commitIndex + " has copies only on nodeIds=" + nodeIds);
         }
     }
 

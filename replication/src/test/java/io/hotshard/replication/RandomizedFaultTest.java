@@ -35,6 +35,7 @@ final class RandomizedFaultTest {
     private SplittableRandom random;
     private long committedVersion;
     private boolean declaresDestroyedNodes;
+    private boolean usesArbiters;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("firstSeed", 0);
@@ -60,6 +61,14 @@ final class RandomizedFaultTest {
         runScenario(seed, seed % 5 < 2);
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void keepsInvariantsAndRecoversWhileArbitersReplaceVoters(long seed) {
+        usesArbiters = true;
+        declaresDestroyedNodes = seed % 3 == 0;
+        runScenario(seed, true);
+    }
+
     private void runScenario(long seed, boolean changingVoters) {
         cluster = new TestCluster(seed, VOTER_COUNTS[(int) (seed % VOTER_COUNTS.length)]);
         voterListsByVersion.add(cluster.nodes.stream().map(node -> node.nodeId).toList());
@@ -69,7 +78,7 @@ final class RandomizedFaultTest {
             cluster.learnerBytesPerSecond = 1L << random.nextInt(15, 21);
         }
         while (changingVoters && cluster.nodes.size() < NODE_COUNT) {
-            cluster.addLearner();
+            var _ = usesArbiters ? cluster.addArbiter() : cluster.addLearner();
         }
         for (TestNode node : cluster.nodes) {
             backupsByNodeId.add(new ArrayList<>(List.of(node.createBackup())));
@@ -107,7 +116,7 @@ final class RandomizedFaultTest {
             if (node.isServing()) {
                 int latestVersion = voterListsByVersion.size() - 1;
                 int version = random.nextInt(4) == 0 ? random.nextInt(latestVersion + 1) : latestVersion;
-                node.requestChange(version, voterListsByVersion.get(version));
+                node.requestChange(version, getMembers(version));
             }
             if (node.isRunning()) {
                 committedVersion =
@@ -122,23 +131,44 @@ final class RandomizedFaultTest {
         switch (random.nextInt(4)) {
             case 0 -> cluster.healNetwork();
             case 1 -> deleteIfRemoved(node);
-            default -> drawNextVoters();
+            default -> requestVoters(usesArbiters ? drawVotersWithArbiters() : drawVoters());
         }
     }
 
-    private void drawNextVoters() {
+    private Members getMembers(int version) {
+        return new Members(voterListsByVersion.get(version), voterListsByVersion.get(usesArbiters ? 0 : version));
+    }
+
+    private List<Integer> drawVotersWithArbiters() {
+        List<Integer> nodeIds = new ArrayList<>(voterListsByVersion.getFirst());
+        for (int count = 0; count < nodeIds.size() / 2; count++) {
+            int arbiterNodeId = random.nextInt(nodeIds.size(), NODE_COUNT);
+            if (random.nextInt(5) > 0 && !nodeIds.contains(arbiterNodeId)) {
+                nodeIds.set(random.nextInt(nodeIds.size()), arbiterNodeId);
+            }
+        }
+        return nodeIds;
+    }
+
+    private List<Integer> drawVoters() {
         List<Integer> nodeIds =
                 new ArrayList<>(cluster.nodes.stream().map(node -> node.nodeId).toList());
         Collections.shuffle(nodeIds, random);
-        List<Integer> voterNodeIds =
-                List.copyOf(nodeIds.subList(0, NEXT_VOTER_COUNTS[random.nextInt(NEXT_VOTER_COUNTS.length)]));
+        return List.copyOf(nodeIds.subList(0, NEXT_VOTER_COUNTS[random.nextInt(NEXT_VOTER_COUNTS.length)]));
+    }
+
+    private void requestVoters(List<Integer> voterNodeIds) {
         if (hasIntactQuorumMember(voterNodeIds, damagedNodes)) {
             voterListsByVersion.add(voterNodeIds);
         }
     }
 
     private void deleteIfRemoved(TestNode node) {
-        if (voterListsByVersion.stream().skip(committedVersion).noneMatch(nodeIds -> nodeIds.contains(node.nodeId))) {
+        boolean canBeRemoved = node.arbiter || !usesArbiters;
+        if (canBeRemoved
+                && voterListsByVersion.stream()
+                        .skip(committedVersion)
+                        .noneMatch(nodeIds -> nodeIds.contains(node.nodeId))) {
             node.restartFrom(TestNode.Backup.EMPTY);
             damagedNodes.remove(node);
         }
@@ -291,7 +321,7 @@ final class RandomizedFaultTest {
                         .flatMap(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds()))
                         .anyMatch(nodeIds ->
                                 !nodeIds.isEmpty() && 2 * countVoters(nodeIds, damagedNodes) == nodeIds.size()),
-                "a forced majority of intact voters must elect a leader");
+                () -> "a forced majority of intact voters must elect a leader: " + cluster.describeNodes());
         for (TestNode node : cluster.nodes) {
             node.runInput(node.replica::forceVerification);
             node.replica.setElectable(RaftLog.containsPosition(node.log, cluster.checker.getCommitPosition()));
@@ -327,7 +357,7 @@ final class RandomizedFaultTest {
             forceIntactReplicasIfLeaderless();
             forceDamagedReplicasIfNeededForMajority();
         }
-        cluster.changeMembership(voterListsByVersion.size() - 1, voterListsByVersion.getLast());
+        cluster.changeMembership(voterListsByVersion.size() - 1, getMembers(voterListsByVersion.size() - 1));
         cluster.waitUntilConverged();
         assertEquals(
                 voterListsByVersion.getLast(),

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.storage.checkpoint.PositionStore;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
@@ -51,10 +52,14 @@ final class TestNode implements Clock {
     long wallClockOffsetMs;
     long checkedCommitIndex;
     long checkedAppliedIndex;
+    long checkedDurableIndex;
 
     RaftReplica replica;
     SegmentedLog log;
     TestStore store;
+
+    /** Null unless the process is an arbiter. */
+    PositionStore positions;
 
     private final List<Runnable> inputsDuringPause = new ArrayList<>();
     private final Set<Disk.Queue> scheduledQueues = new HashSet<>();
@@ -158,14 +163,15 @@ final class TestNode implements Clock {
         disk = new ManualDisk(files);
         try {
             log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
+            positions = arbiter ? new PositionStore(disk) : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         store = new TestStore(this, disk);
         replica = new RaftReplica(
-                cluster.createOptions(nodeId, storeDamaged, arbiter),
+                cluster.createOptions(nodeId, arbiter ? positions.wasDamaged() : storeDamaged, arbiter),
                 log,
-                store,
+                arbiter ? positions : store,
                 store::getCheckpointEndPosition,
                 store,
                 new Network(),
@@ -176,6 +182,7 @@ final class TestNode implements Clock {
         superseded = false;
         checkedCommitIndex = 0;
         checkedAppliedIndex = 0;
+        checkedDurableIndex = 0;
         pollTimeNs = Long.MAX_VALUE;
         runInput(() -> {});
     }

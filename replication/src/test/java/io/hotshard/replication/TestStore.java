@@ -89,6 +89,7 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     @Override
     public void applyBatch(LogPosition position, byte[] batch) {
         assertFalse(leading, "applyBatch while leading");
+        assertFalse(node.arbiter, "applyBatch on an arbiter");
         executeBatch(position.index(), batch);
         node.cluster.consumeTime(applyCostNs);
     }
@@ -117,7 +118,7 @@ final class TestStore implements StateMachine, CheckpointTransfer {
 
     @Override
     public void restoreCheckpoint(LogPosition position) {
-        assertEquals(checkpoint.position(), position);
+        assertEquals(node.arbiter ? node.positions.getCheckpointPosition() : checkpoint.position(), position);
         digestsByIndex.clear();
         digestsByIndex.put(position.index(), checkpoint.digest());
         installCount++;
@@ -131,7 +132,11 @@ final class TestStore implements StateMachine, CheckpointTransfer {
                 || applied.index() < checkpoint.endPosition().index()) {
             return;
         }
-        if (pendingStart == null) {
+        if (node.arbiter) {
+            if (!node.positions.isWriting()) {
+                node.positions.saveCheckpoint(applied, node.replica.createCheckpointMetadata(applied.index()));
+            }
+        } else if (pendingStart == null) {
             pendingStart = applied;
             pendingDigest = getDigest(applied.index());
             pendingMetadata = node.replica.createCheckpointMetadata(

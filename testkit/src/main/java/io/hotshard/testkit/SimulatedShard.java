@@ -185,7 +185,7 @@ final class SimulatedShard {
         createDestroyedNodesPlan().listSteps(nodeIds).forEach(this::runRecoveryStep);
     }
 
-    private DestroyedNodesPlan createDestroyedNodesPlan() {
+    DestroyedNodesPlan createDestroyedNodesPlan() {
         Set<Integer> runningNodeIds = nodes.stream()
                 .filter(SimulatedNode::isRunning)
                 .map(SimulatedNode::getNodeId)

@@ -40,7 +40,9 @@ class ControlPlaneTest {
             test.getNode(2).startProcess();
             test.events.runFor(40_000);
 
-            assertEquals(ClusterState.INITIAL_VERSION, test.getState().getVersion());
+            assertEquals(
+                    ControlledCluster.listMembers(test.cluster.getInitialState()),
+                    ControlledCluster.listMembers(test.getState()));
         }
     }
 

@@ -61,6 +61,13 @@ final class ControlledCluster implements AutoCloseable {
         return new SimulatedCluster(seed, application, options);
     }
 
+    /** Returns the nodes of each shard, arbiters included. */
+    static List<List<Integer>> listMembers(ClusterState state) {
+        return state.getShards().stream()
+                .map(shard -> shard.replicas().listMemberNodeIds())
+                .toList();
+    }
+
     ClusterState getState() {
         return cluster.getLatestState();
     }

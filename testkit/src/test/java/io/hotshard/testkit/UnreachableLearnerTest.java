@@ -70,9 +70,15 @@ final class UnreachableLearnerTest {
         test.events.runFor(10_000);
         test.getNode(initialNodeIds.getLast()).destroyMachine();
 
-        test.events.runFor(TIMEOUT_MS);
+        int changeCount = 0;
+        for (int elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs += 100) {
+            List<Integer> nodeIds = test.getState().getShard(shard.shardId()).getDataNodeIds();
+            test.events.runFor(100);
+            changeCount +=
+                    nodeIds.equals(test.getState().getShard(shard.shardId()).getDataNodeIds()) ? 0 : 1;
+        }
 
-        assertEquals(3, test.getState().getShard(shard.shardId()).replicas().version(), "changeCount");
+        assertEquals(3, changeCount);
     }
 
     @Test

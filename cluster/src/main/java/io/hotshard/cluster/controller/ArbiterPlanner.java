@@ -35,16 +35,32 @@ final class ArbiterPlanner {
         }
     }
 
-    /** Returns the vote to demotedNodeId, although it is lost, so that its data can be rebuilt on arbiterNodeId. */
-    void vacateNode(ClusterView view, Plan plan, ShardRecord shard, int demotedNodeId, int arbiterNodeId) {
-        excludeNode(view, shard, arbiterNodeId);
-        plan.putShard(shard.withArbiters(
-                shard.replicas().demotedNodeIds().stream()
-                        .filter(nodeId -> nodeId != demotedNodeId)
-                        .toList(),
-                shard.replicas().arbiterNodeIds().stream()
-                        .filter(nodeId -> nodeId != arbiterNodeId)
-                        .toList()));
+    /**
+     * Withdraws the arbiter from arbiterNodeId, so that the data of lostNodeId can be rebuilt there. A lost node gets its vote back.
+     * If it is a learner, its change could never complete, and so is undone.
+     */
+    void vacateNode(ClusterView view, Plan plan, ShardRecord shard, int lostNodeId, int arbiterNodeId) {
+        ReplicaSet replicas = shard.replicas();
+        if (exclusionDeadlinesMs.containsKey(new ReplicaId(shard.shardId(), arbiterNodeId))) {
+            return;
+        }
+        if (!replicas.leavingNodeIds().isEmpty()) {
+            excludeNode(view, shard, arbiterNodeId);
+            int formerNodeId = replicas.leavingNodeIds().getLast();
+            plan.putShard(shard.withDataNodes(shard.getDataNodeIds().stream()
+                    .map(nodeId -> nodeId == lostNodeId ? formerNodeId : nodeId)
+                    .toList()));
+        } else if (replicas.demotedNodeIds().contains(lostNodeId)
+                && replicas.arbiterNodeIds().contains(arbiterNodeId)) {
+            excludeNode(view, shard, arbiterNodeId);
+            plan.putShard(shard.withArbiters(
+                    shard.replicas().demotedNodeIds().stream()
+                            .filter(nodeId -> nodeId != lostNodeId)
+                            .toList(),
+                    shard.replicas().arbiterNodeIds().stream()
+                            .filter(nodeId -> nodeId != arbiterNodeId)
+                            .toList()));
+        }
     }
 
     private ShardRecord planShard(ClusterView view, ArbiterSelector selector, ShardRecord shard, LeaderReport leader) {
@@ -75,19 +91,25 @@ final class ArbiterPlanner {
         return shard.withArbiters(demotedNodeIds.subList(0, arbiterCount), arbiterNodeIds.subList(0, arbiterCount));
     }
 
-    /** A change that copies data demotes no further replica, since it takes effect only when the copy is complete. */
     private List<Integer> selectDemotedNodeIds(ClusterView view, ShardRecord shard, LeaderReport leader) {
         List<Integer> nodeIds = new ArrayList<>(shard.replicas().demotedNodeIds());
         nodeIds.removeAll(leader.readyNodeIds());
         for (int nodeId : shard.getDataNodeIds()) {
             if (measureUnreachableMs(view, leader, nodeId) >= view.getOptions().arbiterDelayMs()
-                    && shard.replicas().leavingNodeIds().isEmpty()
+                    && changesOnlyArbiters(shard.replicas())
                     && !nodeIds.contains(nodeId)
                     && nodeIds.size() < (shard.getDataNodeIds().size() - 1) / 2) {
                 nodeIds.add(nodeId);
             }
         }
         return nodeIds;
+    }
+
+    /** Any other change can wait for a copy of the data, and its unreachable node can be a learner, which has no vote. */
+    private static boolean changesOnlyArbiters(ReplicaSet replicas) {
+        return replicas.isStable()
+                || (replicas.leavingNodeIds().isEmpty()
+                        && !replicas.listArbiterHostIds().isEmpty());
     }
 
     private long measureUnreachableMs(ClusterView view, LeaderReport leader, int nodeId) {

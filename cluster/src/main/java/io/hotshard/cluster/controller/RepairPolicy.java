@@ -35,7 +35,7 @@ final class RepairPolicy implements Policy {
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         unreachableTimes.removeKeys(replica -> !isDataReplica(plan.getState(), replica));
-        arbiters.planChanges(view, plan);
+
         boolean outage = isOutage(view, plan.getState());
         for (ShardRecord shard : plan.getState().getShards()) {
             List<Integer> lostNodeIds = findLostReplicas(view, shard);
@@ -60,6 +60,7 @@ final class RepairPolicy implements Policy {
                 replaceFullReplica(view, plan, shard);
             }
         }
+        arbiters.planChanges(view, plan);
         growDirectory(view, plan);
     }
 
@@ -143,7 +144,8 @@ final class RepairPolicy implements Policy {
                 && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
         if (newNodeId.isPresent() || directoryShrinks) {
             plan.putShard(shard.withDataNodes(dataNodeIds));
-        } else if (shard.replicas().demotedNodeIds().contains(oldNodeId)) {
+        } else if (!shard.replicas().listArbiterHostIds().isEmpty()
+                && !leader.reachableNodeIds().contains(oldNodeId)) {
             findArbiterWithRoom(view, plan.getState(), shard)
                     .ifPresent(nodeId -> arbiters.vacateNode(view, plan, shard, oldNodeId, nodeId));
         }
@@ -153,7 +155,8 @@ final class RepairPolicy implements Policy {
     private static Optional<Integer> findArbiterWithRoom(ClusterView view, ClusterState state, ShardRecord shard) {
         NodeSelector selector = new NodeSelector(view, state);
         Set<Integer> excludedNodeIds = shard.isIsolatedAutomatically() ? SaleNodes.selectNodeIds(state) : Set.of();
-        return shard.replicas().arbiterNodeIds().stream()
+        return shard.replicas().listArbiterHostIds().stream()
+                .filter(nodeId -> state.getNode(nodeId).isActive())
                 .filter(nodeId ->
                         (shard.dedicated() || !state.getNode(nodeId).reserved()) && !excludedNodeIds.contains(nodeId))
                 .filter(nodeId -> !NodeSelector.isDiskFull(view, nodeId, shard))
@@ -178,6 +181,7 @@ final class RepairPolicy implements Policy {
         ShardRecord shard = plan.getState().getShard(DirectoryShard.SHARD_ID);
         List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
         if (shard.replicas().isStable()
+                && shard.replicas().arbiterNodeIds().isEmpty()
                 && dataNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
             new NodeSelector(view, plan.getState())
                     .selectNode(shard, dataNodeIds, _ -> true)

@@ -1,0 +1,216 @@
+package io.hotshard.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.testkit.PaddedListApplication.Padding;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Six nodes in three zones, with the default timing. Each test starts after the first zone has failed. */
+final class ArbiterScenarioTest {
+    private static final List<Integer> LOST_NODE_IDS = List.of(0, 3);
+    private static final List<Integer> SURVIVING_NODE_IDS = List.of(1, 2, 4, 5);
+    private static final int ROWS_PER_STEP = 40;
+
+    @AutoClose
+    private final ControlledCluster test = new ControlledCluster(1, 6, 0, 3, ControlOptions.createDefault(1L << 32));
+
+    private final SimulatedShard shard = test.cluster.getShard(0);
+    private final Set<Padding> writtenRows = new HashSet<>();
+
+    @BeforeEach
+    void loseZone() {
+        test.waitUntilSettled();
+        writeRows();
+        LOST_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).crashProcess(true));
+        test.waitForState(
+                state -> state.getDataShards().stream()
+                        .map(ShardRecord::replicas)
+                        .allMatch(replicas -> replicas.isStable()
+                                && Collections.disjoint(replicas.listVoterNodeIds(), LOST_NODE_IDS)),
+                8_000);
+        writeRows();
+    }
+
+    @Test
+    void survivesARestartOfEachNodeAndPromotesTheReturningZone() {
+        test.events.runFor(30_000);
+        for (int nodeId : SURVIVING_NODE_IDS) {
+            restartNodes(List.of(nodeId));
+            assertServesAllRows();
+        }
+        restartNodes(LOST_NODE_IDS);
+        test.waitUntilSettled();
+
+        assertServesAllRows();
+        for (ShardRecord initial : test.cluster.getInitialState().getDataShards()) {
+            assertEquals(
+                    initial.getDataNodeIds(),
+                    test.getState().getShard(initial.shardId()).replicas().listMemberNodeIds());
+            for (SimulatedNode node : test.cluster.getNodes()) {
+                assertNotEquals(
+                        initial.getDataNodeIds().contains(node.getNodeId()),
+                        node.getHost(initial.shardId()).getFiles().copyFiles().isEmpty());
+            }
+        }
+    }
+
+    @Test
+    void resumesWhenASurvivorReturnsWithAnOldDiskAndThenAnEmptyOne() {
+        SimulatedNode node = shard.findLeader().getNode();
+        for (DiskImage image : List.of(node.copyDisk(), DiskImage.EMPTY)) {
+            writeRows();
+            node.crashProcess(true);
+            node.restoreDisk(image);
+            node.startProcess();
+            assertServesAllRows();
+        }
+    }
+
+    @Test
+    void resumesWhenBothSurvivorsRestart() {
+        restartNodes(listSurvivorNodeIds());
+        waitUntilServing();
+        restartNodes(LOST_NODE_IDS);
+        assertServesAllRows();
+    }
+
+    @Test
+    void resumesAfterAPowerLossOnceTheLostWitnessesAreDeclaredDestroyed() {
+        restartNodes(SURVIVING_NODE_IDS);
+        test.events.runFor(10_000);
+        assertFalse(isServing());
+
+        test.cluster.getShards().forEach(each -> each.declareDestroyedNodes(LOST_NODE_IDS));
+        assertServesAllRows();
+    }
+
+    @Test
+    void resumesWhenTheDemotedNodeRestartsAsASurvivorFails() {
+        test.getNode(listSurvivorNodeIds().getFirst()).crashProcess(true);
+        restartNodes(getReplicas().demotedNodeIds());
+        waitUntilServing();
+    }
+
+    @Test
+    void resumesWithoutADestroyedSurvivorOnlyWithTheDemotedReplica() {
+        List<Integer> destroyedNodeIds = listSurvivorNodeIds().subList(0, 1);
+        test.getNode(destroyedNodeIds.getFirst()).destroyMachine();
+        restartNodes(SURVIVING_NODE_IDS);
+        test.events.runFor(2_000);
+        assertFalse(shard.createDestroyedNodesPlan().canResumeWithout(destroyedNodeIds));
+
+        restartNodes(LOST_NODE_IDS);
+        test.cluster.startDeclaringLostDisks();
+        assertServesAllRows();
+    }
+
+    @Test
+    void forcesAnElectionAmongTheDataReplicasAlone() {
+        List<Integer> survivorNodeIds = listSurvivorNodeIds();
+        List<Integer> demotedNodeIds = getReplicas().demotedNodeIds();
+
+        for (int nodeId : survivorNodeIds) {
+            test.getNode(nodeId).crashProcess(true);
+            test.getNode(nodeId).getHost(0).restoreFiles(DiskImage.ReplicaImage.EMPTY);
+        }
+        restartNodes(survivorNodeIds);
+        restartNodes(LOST_NODE_IDS);
+        test.events.runFor(5_000);
+        assertNull(shard.findLeader());
+
+        long rowCount =
+                test.getNode(demotedNodeIds.getFirst()).getHost(0).findStatus().rowCount();
+        shard.forceRecovery();
+        test.events.runFor(2_000);
+        ShardStatus leader = shard.findLeader().findStatus();
+        assertEquals(demotedNodeIds, List.of(leader.nodeId()));
+        assertTrue(leader.serving() && rowCount > 0 && leader.rowCount() >= rowCount, shard::describeReplicas);
+    }
+
+    @Test
+    void routesNoClientAndNoBackupToAnArbiter() {
+        int nodeId = getReplicas().arbiterNodeIds().getFirst();
+        List<BackupMessage> replies = new ArrayList<>();
+        ReplicaHost arbiter = test.getNode(nodeId).getHost(0);
+        arbiter.deliverInput(replica -> replica.receiveBackupRequest(new BackupMessage.GetLoad(), replies::add));
+
+        assertInstanceOf(BackupMessage.Refusal.class, replies.getFirst());
+        assertFalse(test.getState().getDirectory().getReplicaNodeIds(0).contains(nodeId));
+        assertEquals(0, arbiter.findStatus().rowCount());
+    }
+
+    @Test
+    void opensTheFilesOfAnArbiterAsAnEmptyDataReplica() {
+        SimulatedNode node = test.getNode(getReplicas().demotedNodeIds().getFirst());
+        node.getHost(0)
+                .restoreFiles(test.getNode(getReplicas().arbiterNodeIds().getFirst())
+                        .getHost(0)
+                        .copyFiles());
+        SURVIVING_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).crashProcess(true));
+        node.startProcess();
+        test.events.runFor(1_000);
+
+        assertTrue(node.getHost(0).findStatus().replica().directoryLost());
+    }
+
+    private ReplicaSet getReplicas() {
+        return test.getState().getShard(0).replicas();
+    }
+
+    private List<Integer> listSurvivorNodeIds() {
+        return getReplicas().dataNodeIds().stream()
+                .filter(SURVIVING_NODE_IDS::contains)
+                .toList();
+    }
+
+    private void restartNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> test.getNode(nodeId).crashProcess(true));
+        nodeIds.forEach(nodeId -> test.getNode(nodeId).startProcess());
+    }
+
+    private boolean isServing() {
+        ReplicaHost leader = shard.findLeader();
+        return leader != null
+                && leader.findStatus().serving()
+                && !leader.findStatus().history().witnesses().suspended();
+    }
+
+    /** A leader that has lost its quorum steps down within the first second. */
+    private void waitUntilServing() {
+        test.events.runFor(1_000);
+        test.events.runUntil(this::isServing, 10_000, shard::describeReplicas);
+    }
+
+    private void writeRows() {
+        for (int count = 0; count < ROWS_PER_STEP; count++) {
+            Padding row = new Padding(writtenRows.size(), "text");
+            assertNull(test.cluster
+                    .getRequests()
+                    .executeRequest(PaddedListApplication.PUT_PADDING, row)
+                    .error());
+            writtenRows.add(row);
+        }
+    }
+
+    private void assertServesAllRows() {
+        writeRows();
+        assertEquals(writtenRows, Set.copyOf(test.cluster.getRequests().exportTable(PaddedListApplication.PADDING)));
+    }
+}
