@@ -104,12 +104,9 @@ public final class ClientCall extends FunctionCall {
     /** Runs the function's selectors, which are application code. The call stays in the partition to which it was sent. */
     public void bindArguments(
             Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
-        long sentPartitionHash = partitionHash;
-        bindFunction(catalog, function, arguments, argumentBytes);
-        selectedHomeHash = partitionHash;
-        partitionHash = sentPartitionHash;
+        setArguments(catalog, function, arguments, argumentBytes);
+        selectedHomeHash = hashHomePartition(function, arguments);
         hintedPartitionHash = function.hasPartitionHint() ? hashHintedPartition(function, arguments) : selectedHomeHash;
-        hintedTableId = NO_TABLE;
     }
 
     /** Makes the call hold neither its frame nor large decoded arguments. */

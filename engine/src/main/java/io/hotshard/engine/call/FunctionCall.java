@@ -44,11 +44,17 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
 
     /** Runs the function's home selector, which is application code. */
     final void bindFunction(Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        setArguments(catalog, function, arguments, argumentBytes);
+        partitionHash = hashHomePartition(function, arguments);
+    }
+
+    public final void setArguments(
+            Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
         this.catalog = catalog;
         this.function = function;
         this.arguments = arguments;
-        this.partitionHash = hashHomePartition(function, arguments);
         this.argumentBytes = argumentBytes;
+        this.hintedTableId = NO_TABLE;
     }
 
     public final Record requireArguments() {
@@ -60,7 +66,7 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
         return PARKED_OVERHEAD_BYTES + argumentBytes;
     }
 
-    private static <A extends Record> long hashHomePartition(TransactionFunction<A, ?> function, Record arguments) {
+    static <A extends Record> long hashHomePartition(TransactionFunction<A, ?> function, Record arguments) {
         return function.hashHomePartition(function.getArgumentType().cast(arguments));
     }
 }

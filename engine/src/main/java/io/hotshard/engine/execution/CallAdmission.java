@@ -177,7 +177,8 @@ final class CallAdmission {
     private void restartCallers(ClientCall call) {
         for (Caller caller : call.getCallers()) {
             ClientCall newCall = new ClientCall();
-            if (decoder.decodeCall(newCall, catalog, caller.connection(), call.createFrame(caller), call.arrivalNs)) {
+            if (decoder.decodeCall(
+                    newCall, catalog, caller.connection(), call.createFrame(caller), call.arrivalNs, null)) {
                 newCall.startNs = call.startNs;
                 newCall.abandonedNs = call.abandonedNs;
                 requests.hashRequest(newCall);

@@ -29,6 +29,7 @@ import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and answers the calls that are misdirected or invalid in any version. */
 final class CallDecoder {
@@ -47,7 +48,13 @@ final class CallDecoder {
     }
 
     /** Decodes frame's current call into call. Returns false if it has been answered. */
-    boolean decodeCall(ClientCall call, Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
+    boolean decodeCall(
+            ClientCall call,
+            Catalog catalog,
+            ClientConnection connection,
+            CallFrame frame,
+            long arrivalNs,
+            @Nullable Lookahead lookahead) {
         call.readHeader(connection, frame, arrivalNs);
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
@@ -70,7 +77,8 @@ final class CallDecoder {
         if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
-        return bindArguments(call, catalog, function, frame);
+        return (lookahead != null && lookahead.tryBindArguments(call, catalog, function))
+                || bindArguments(call, catalog, function, frame);
     }
 
     /** Returns false if call needs a home record and is not at its record partition, and has been redirected there. */

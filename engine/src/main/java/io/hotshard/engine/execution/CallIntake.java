@@ -55,31 +55,29 @@ final class CallIntake {
         lookaheadDecoder.removeFinishedFrames();
     }
 
-    void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        lookaheadDecoder.offerFrame(catalog, connection, frame, arrivalNs);
+    void decodeAhead(ClientConnection connection, CallFrame frame) {
+        lookaheadDecoder.offerFrame(catalog, connection, frame);
     }
 
     void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         prefetchSink = frame.prefetchCalls();
-        ClientCall call = lookaheadDecoder.findCall(catalog, connection, frame, arrivalNs);
-        if (call == null) {
-            if (frame.getFunctionId() == CallFrame.PROGRESS_FUNCTION_ID) {
-                admission.answerProgressQuery(new Caller(connection, frame.getCallId()), frame.getPartitionHash());
-                return;
-            }
-            if (frame.getFunctionId() == CallFrame.CONFIRM_EXPIRY_FUNCTION_ID) {
-                long timestampMs = RequestId.getTimestampMs(frame.getRequestIdHigh());
-                admission.answerExpiryConfirmation(
-                        new Caller(connection, frame.getCallId()), frame.getPartitionHash(), timestampMs);
-                return;
-            }
-            call = decodedCalls.getReusableCall();
-            if (!decoder.decodeCall(call, catalog, connection, frame, arrivalNs)) {
-                return;
-            }
+        int functionId = frame.getFunctionId();
+        if (functionId == CallFrame.PROGRESS_FUNCTION_ID) {
+            admission.answerProgressQuery(new Caller(connection, frame.getCallId()), frame.getPartitionHash());
+            return;
         }
-        requests.hashRequest(call);
-        decodedCalls.addCall(call);
+        if (functionId == CallFrame.CONFIRM_EXPIRY_FUNCTION_ID) {
+            long timestampMs = RequestId.getTimestampMs(frame.getRequestIdHigh());
+            admission.answerExpiryConfirmation(
+                    new Caller(connection, frame.getCallId()), frame.getPartitionHash(), timestampMs);
+            return;
+        }
+        ClientCall call = decodedCalls.getReusableCall();
+        Lookahead lookahead = lookaheadDecoder.selectLookahead(catalog, connection, frame);
+        if (decoder.decodeCall(call, catalog, connection, frame, arrivalNs, lookahead)) {
+            requests.hashRequest(call);
+            decodedCalls.addCall(call);
+        }
     }
 
     void prefetchDecodedCalls(AccessPredictor predictor) {

@@ -177,7 +177,7 @@ public final class Executor {
 
     /** Announces a frame whose calls will be passed to {@link #decodeCall}, unless they are refused. */
     public void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        intake.decodeAhead(connection, frame, arrivalNs);
+        intake.decodeAhead(connection, frame);
     }
 
     /** Queues the current call of frame for {@link #startDecodedCall}, or answers it if it is invalid. */

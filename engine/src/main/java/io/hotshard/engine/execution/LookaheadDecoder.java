@@ -1,7 +1,6 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
-import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
@@ -34,37 +33,36 @@ final class LookaheadDecoder {
     }
 
     /** Starts decoding a frame that has just been queued. Half of the limit is kept for the frames that are being served. */
-    void offerFrame(Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
+    void offerFrame(Catalog catalog, ClientConnection connection, CallFrame frame) {
         if (totalBytes < MAX_TOTAL_BYTES / 2) {
-            submitFrame(catalog, connection, frame, arrivalNs);
+            submitFrame(catalog, connection, frame);
         }
     }
 
-    private void submitFrame(Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
+    private void submitFrame(Catalog catalog, ClientConnection connection, CallFrame frame) {
         if (decoderThread != null
                 && frame.getUnreadBytes() >= MIN_FRAME_BYTES
                 && frame.getUnreadBytes() <= MAX_TOTAL_BYTES - totalBytes) {
-            Lookahead lookahead = new Lookahead(frame);
+            Lookahead lookahead = new Lookahead(catalog, frame);
             lookaheads.add(lookahead);
             totalBytes += lookahead.byteCount;
             currentFrame = null;
-            decoderThread.accept(() -> lookahead.decodeCalls(catalog, connection, arrivalNs, clock));
+            decoderThread.accept(() -> lookahead.decodeCalls(connection, clock));
         }
     }
 
-    /** Returns the current call of frame if it has been decoded under catalog, and otherwise null. */
+    /** Returns the lookahead of a frame that is being served, or null. */
     @Nullable
-    ClientCall findCall(Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
+    Lookahead selectLookahead(Catalog catalog, ClientConnection connection, CallFrame frame) {
         if (frame != currentFrame) {
             currentFrame = frame;
             currentLookahead = findLookahead(frame);
             if (currentLookahead == null) {
                 // The frame arrived behind a long queue, or is a part of a split one.
-                submitFrame(catalog, connection, frame, arrivalNs);
+                submitFrame(catalog, connection, frame);
             }
         }
-        ClientCall call = currentLookahead == null ? null : currentLookahead.findCurrentCall();
-        return call != null && call.catalog == catalog ? call : null;
+        return currentLookahead;
     }
 
     /** Drops the frames whose calls have all been started or refused. */

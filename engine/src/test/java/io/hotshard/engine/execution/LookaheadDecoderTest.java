@@ -18,6 +18,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Fingerprints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,6 +33,7 @@ final class LookaheadDecoderTest {
     private static final TransactionFunction<Item, Empty> FUNCTION = TransactionFunction.define(
                     "writeItem", Item.class, Empty.class)
             .homeIn(ITEM, Item::itemId)
+            .alsoAccesses(ITEM, item -> item.itemId() + 1)
             .writes((_, _) -> Result.ok());
 
     public record Item(long itemId) {
@@ -113,13 +115,20 @@ final class LookaheadDecoderTest {
     private void assertNextCall(int expectedCallId, CallFrame frame) {
         ClientCall call = findNextCall(catalog, frame);
         assertNotNull(call, "callId=" + expectedCallId);
-        assertEquals(expectedCallId, call.callId);
+        assertEquals(ITEM.hashPartition(expectedCallId), call.selectedHomeHash);
+        assertEquals(ITEM.hashPartition(expectedCallId + 1L), call.hintedPartitionHash);
+        assertEquals(
+                Fingerprints.computeFingerprint(
+                        FUNCTION.getId(), frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength()),
+                call.fingerprint);
         assertEquals(new Item(expectedCallId), call.arguments);
     }
 
     private ClientCall findNextCall(Catalog currentCatalog, CallFrame frame) {
         frame.readNextCall();
-        return decoder.findCall(currentCatalog, null, frame, 0);
+        ClientCall call = new ClientCall();
+        Lookahead lookahead = decoder.selectLookahead(currentCatalog, null, frame);
+        return lookahead != null && lookahead.tryBindArguments(call, currentCatalog, FUNCTION) ? call : null;
     }
 
     /** Each call's itemId is its callId. */
@@ -140,7 +149,7 @@ final class LookaheadDecoderTest {
                     arguments.toByteArray());
         }
         CallFrame frame = new CallFrame(writer.toByteArray());
-        decoder.offerFrame(catalog, null, frame, 0);
+        decoder.offerFrame(catalog, null, frame);
         return frame;
     }
 
