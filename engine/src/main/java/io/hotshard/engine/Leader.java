@@ -393,8 +393,9 @@ final class Leader {
     /** Returns when to call it again. */
     private long flushDueLinks(long nowNs) {
         if (getFlushTimeNs() <= nowNs) {
-            links.flushLinks(nowNs);
+            int linkCount = links.flushLinks(nowNs);
             cycle.recordFlush(executor.getParkedCallCount(), pipeline.getBaseIntervalNs(), nowNs);
+            pipeline.setOwnerCount(cycle.isActive() ? linkCount : 0);
         }
         return getFlushTimeNs();
     }

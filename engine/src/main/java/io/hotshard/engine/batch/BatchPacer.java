@@ -10,6 +10,11 @@ final class BatchPacer {
     /** Commits that take longer are due to distance or to a slow disk, and fewer batches would not shorten them. */
     private static final long MAX_COMMIT_INTERVAL_NS = 12_000_000;
 
+    /** From this many owners on, their frames are most of a batch's fixed cost. See journal/design/loan-cycle.md. */
+    private static final int MANY_OWNER_COUNT = 32;
+
+    private static final long MAX_MANY_OWNER_INTERVAL_NS = 16_000_000;
+
     /** Beside this much execution, the fixed cost of a batch is small. */
     private static final long MAX_EXECUTION_NS = 2_000_000;
 
@@ -24,6 +29,7 @@ final class BatchPacer {
     private long earlyCloseTimeNs;
     private long idleCloseTimeNs;
     private boolean shortened;
+    private boolean hasManyOwners;
 
     BatchPacer(LongSupplier commitLatencyNs, long minIntervalNs) {
         this.commitLatencyNs = commitLatencyNs;
@@ -43,9 +49,13 @@ final class BatchPacer {
         executionNs += durationNs;
     }
 
-    /** Halves the current interval. */
+    void setOwnerCount(int ownerCount) {
+        hasManyOwners = ownerCount >= MANY_OWNER_COUNT;
+    }
+
+    /** Halves the current interval, except with many owners, one of which nearly always has a contended row. */
     void shortenInterval() {
-        shortened = true;
+        shortened = !hasManyOwners;
     }
 
     /**
@@ -59,7 +69,9 @@ final class BatchPacer {
     /** Starts the interval after a batch. */
     void startInterval(long nowNs) {
         // Commits slow down when cores or disks are busy, and fewer batches then relieve both.
-        long commitIntervalNs = Math.min(commitLatencyNs.getAsLong() * 3 / 2, MAX_COMMIT_INTERVAL_NS);
+        long commitIntervalNs = hasManyOwners
+                ? Math.min(commitLatencyNs.getAsLong() * 5 / 2, MAX_MANY_OWNER_INTERVAL_NS)
+                : Math.min(commitLatencyNs.getAsLong() * 3 / 2, MAX_COMMIT_INTERVAL_NS);
         // The packets of a batch must fit in the time that execution leaves to the thread.
         meanExecutionNs += (Math.min(executionNs, MAX_EXECUTION_NS) - meanExecutionNs) / MEAN_WEIGHT;
         executionNs = 0;

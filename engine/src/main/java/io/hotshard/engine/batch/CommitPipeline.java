@@ -128,6 +128,11 @@ public final class CommitPipeline {
         return pacer.getBaseIntervalNs();
     }
 
+    /** Sets the number of shards to which each commit sends a frame. */
+    public void setOwnerCount(int ownerCount) {
+        pacer.setOwnerCount(ownerCount);
+    }
+
     /** Reports that many calls have just started to wait for the open batch. */
     public void closeBatchEarly() {
         pacer.shortenInterval();

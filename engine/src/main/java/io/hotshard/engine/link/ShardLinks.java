@@ -267,9 +267,10 @@ public final class ShardLinks {
                 : nextFlushNs;
     }
 
-    public void flushLinks(long nowNs) {
+    /** Returns the number of links that it has flushed. */
+    public int flushLinks(long nowNs) {
         if (getFlushTimeNs() == Long.MAX_VALUE) {
-            return;
+            return 0;
         }
         Runnable listener = flushListener;
         if (listener != null) {
@@ -281,11 +282,13 @@ public final class ShardLinks {
             sum += link.prefetchState();
         }
         prefetchSink = sum;
+        int linkCount = unflushedLinks.size();
         while (!unflushedLinks.isEmpty()) {
             unflushedLinks.removeFirst().flushFrames();
         }
         long intervalNs = pipeline.getBaseIntervalNs();
         nextFlushNs = nowNs + intervalNs - Math.min(intervalNs / 2, MAX_FLUSH_LEAD_NS);
+        return linkCount;
     }
 
     public void runTimers(LinkUser user, long nowNs) {

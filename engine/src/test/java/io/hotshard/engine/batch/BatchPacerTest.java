@@ -36,4 +36,13 @@ final class BatchPacerTest {
         pacer.shortenInterval();
         assertEquals(1_500_000, pacer.getCloseTimeNs());
     }
+
+    @Test
+    void lengthensIntervalForManyOwnersAndDoesNotShortenIt() {
+        BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
+        pacer.setOwnerCount(300);
+        pacer.startInterval(0);
+        pacer.shortenInterval();
+        assertEquals(5_000_000, pacer.getCloseTimeNs());
+    }
 }

@@ -13,7 +13,7 @@ final class MergedStreams {
     private static final long INTERVAL_PER_RELAY_NS = 250_000;
 
     /** The longest time between two bursts of a busy shard's frames. */
-    private static final long MAX_HOLD_NS = 12_000_000;
+    private static final long MAX_HOLD_NS = 16_000_000;
 
     private static final class Stream {
         final int nodeId;
@@ -60,8 +60,7 @@ final class MergedStreams {
         addFrame(nodeId, frame, true, nowNs);
     }
 
-    /** Returns the least time between two paced frames to one node. */
-    long getIntervalNs() {
+    private long getIntervalNs() {
         return INTERVAL_PER_RELAY_NS * context.directory.getMaxRelayCount();
     }
 

@@ -13,7 +13,10 @@ final class Uplinks {
     /** The longest wait of an owner's answer for the other answers of its round, and for the calls. */
     static final long MAX_GATHER_NS = 4_000_000;
 
-    /** A frame outside a round waits this long for others. It can still reach the batch of the round that it has missed. */
+    /** A frame that has missed its round waits for the next, unless none has ended for this long. */
+    static final long MIN_LATE_INTERVAL_NS = 16_000_000;
+
+    /** It then waits this long for other such frames. */
     static final long LATE_GATHER_NS = 2_000_000;
 
     private static final class Uplink {
@@ -78,7 +81,7 @@ final class Uplinks {
                 uplink,
                 uplink.isRoundOpen
                         ? nowNs + MAX_GATHER_NS
-                        : Math.max(nowNs + LATE_GATHER_NS, uplink.lastSendNs + streams.getIntervalNs()));
+                        : Math.max(nowNs + LATE_GATHER_NS, uplink.lastSendNs + MIN_LATE_INTERVAL_NS));
     }
 
     void addCallFrames(int nodeId, List<byte[]> frames, long nowNs) {

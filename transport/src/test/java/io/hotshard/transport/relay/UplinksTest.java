@@ -39,7 +39,8 @@ final class UplinksTest {
         assertEquals(List.of(), sendDueFrames(2_999_999));
         assertEquals(List.of(Kind.LINKS), sendDueFrames(3_000_000));
         addAnswers(1, 5_000_000);
-        assertEquals(List.of(Kind.LINKS), sendDueFrames(5_000_000 + Uplinks.LATE_GATHER_NS));
+        assertEquals(List.of(), sendDueFrames(5_000_000 + Uplinks.LATE_GATHER_NS));
+        assertEquals(List.of(Kind.LINKS), sendDueFrames(3_000_000 + Uplinks.MIN_LATE_INTERVAL_NS));
     }
 
     @Test
