@@ -101,16 +101,16 @@ public final class Simulation {
                 simulation.backups = new BackupChecker(cluster, workload, backupRandom);
             }
             if (new SplittableRandom(-seed).nextBoolean()) {
-                simulation.startFeeds(false);
+                simulation.startFeeds();
             }
             return simulation.runPhases();
         }
     }
 
-    /** Adds consumers of the change feed, which the liveness phase checks. Call it before {@link #startTraffic}. */
-    void startFeeds(boolean allowsLostHistory) {
+    /** Adds consumers of the change feed, which the liveness phase checks. */
+    private void startFeeds() {
         cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
-        feeds = new FeedChecker(cluster, random.split(), allowsLostHistory);
+        feeds = new FeedChecker(cluster, random.split(), false);
     }
 
     private Summary runPhases() {

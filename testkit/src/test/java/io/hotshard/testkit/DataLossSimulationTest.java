@@ -59,6 +59,7 @@ class DataLossSimulationTest {
                                 drawn.maxDiskDelayMs(),
                                 drawn.shardOptions())
                         .withScripted(!hasWitnesses));
+        FeedChecker feeds = new FeedChecker(simulation.cluster, new SplittableRandom(~seed), true);
         for (int round = 0; round < ROUND_COUNT; round++) {
             runRound();
         }
@@ -68,6 +69,7 @@ class DataLossSimulationTest {
                         .streamShardIds()
                         .forEach(payerShardId -> simulation.completePayment(merchantShardId, payerShardId, 0)));
         simulation.checkInvariants();
+        feeds.checkFeeds();
     }
 
     private void runRound() {

@@ -60,6 +60,7 @@ final class RangeRecoverySimulationTest {
         random = new SplittableRandom(seed);
         test = new RestorableCluster(seed, random.nextInt(3, 8), 0, random.nextInt(1, 4), grantsEarly);
         test.cluster.getNetwork().setFrameFilter((_, _, frame) -> observeFrame(frame));
+        FeedChecker feeds = new FeedChecker(test.cluster, new SplittableRandom(~seed), true);
         for (int lossIndex = 0; lossIndex < LOSS_COUNT; lossIndex++) {
             backups.clear();
             backups.add(test.copyDisks());
@@ -73,6 +74,7 @@ final class RangeRecoverySimulationTest {
             test.recoverUntilSettled();
             checkCounters();
         }
+        feeds.checkFeeds();
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -80,6 +82,7 @@ final class RangeRecoverySimulationTest {
     void keepsRowsThatAreOlderThanAllCopies(long seed) {
         random = new SplittableRandom(seed);
         test = new RestorableCluster(seed, 3, 3, random.nextInt(1, 4), grantsEarly);
+        FeedChecker feeds = new FeedChecker(test.cluster, new SplittableRandom(~seed), true);
         for (int nodeId = 3; nodeId < 6; nodeId++) {
             assertEquals(
                     "", test.runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));
@@ -108,6 +111,7 @@ final class RangeRecoverySimulationTest {
         for (int partitionId = 0; partitionId < PARTITION_COUNT; partitionId++) {
             assertTrue(laterCounts.get(partitionId) > counts.get(partitionId), laterCounts + " follows " + counts);
         }
+        feeds.checkFeeds();
     }
 
     private List<Long> incrementCounters() {

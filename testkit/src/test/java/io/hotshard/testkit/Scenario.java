@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.ChangeRetention;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 
 import io.hotshard.api.RequestId;
@@ -111,6 +112,10 @@ final class Scenario implements AutoCloseable {
                 HeapBudget.DEFAULT_BYTES,
                 wallOffsetMs,
                 false);
+    }
+
+    static Scenario startWithChangeRetention(ChangeRetention retention) {
+        return new Scenario(createShardOptions(HOUR_MS, KIB * MIB, 64 * KIB).withChangeRetention(retention));
     }
 
     static Scenario startWithResultMemory(long resultMemoryBytes) {

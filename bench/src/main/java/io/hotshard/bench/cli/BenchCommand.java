@@ -1,5 +1,7 @@
 package io.hotshard.bench.cli;
 
+import io.hotshard.bench.run.FeedProbe;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.bench.generator.RunResult;
 import io.hotshard.bench.measurement.Report;
 import io.hotshard.bench.order.FullOrderBenchmark;
@@ -81,6 +83,9 @@ public final class BenchCommand implements Subcommand {
             description = "Starts the run at a time such as 2030-01-31T09:00:00Z.")
     private @Nullable Instant startTime;
 
+    @Option(names = "--changes", description = "Also reads the change feed of all tables, and reports its lag.")
+    private boolean readsChanges;
+
     @Option(names = "--step", description = "Executes only one step: load, run or audit. load fixes the workload.")
     private @Nullable Step step;
 
@@ -89,6 +94,8 @@ public final class BenchCommand implements Subcommand {
             paramLabel = "DIR",
             description = "Where the steps keep the plan and the result.")
     private @Nullable Path stateDirectory;
+
+    private FeedProbe.@Nullable Lag feedLag;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -101,6 +108,9 @@ public final class BenchCommand implements Subcommand {
         if (workloadName.equals(FullOrderBenchmark.WORKLOAD_NAME)) {
             return measureFullOrder();
         }
+        if (readsChanges && (step != null || workloadOptions.createWorkload(workloadName).search().maxStepCount() > 1)) {
+            throw new IllegalArgumentException("--changes needs a single run: give --rate, and no --step");
+        }
         Report report = step == null || stateDirectory == null
                 ? executeAllSteps()
                 : executeStep(step, new StateDirectory(stateDirectory));
@@ -108,7 +118,12 @@ public final class BenchCommand implements Subcommand {
             return ExitCode.OK;
         }
         System.out.print(Summary.formatReport(report));
-        writeOutput(report);
+        if (feedLag == null) {
+            writeOutput(report);
+        } else {
+            System.out.println("Change feed: " + feedLag);
+            writeOutput(Json.MAPPER.<ObjectNode>valueToTree(report).putPOJO("changeFeedLag", feedLag));
+        }
         if (!report.violations().isEmpty()) {
             return ExitCode.SOFTWARE;
         }
@@ -143,6 +158,14 @@ public final class BenchCommand implements Subcommand {
         Workload workload = workloadOptions.createWorkload(workloadName);
         try (Coordinator coordinator = prepareGenerators(workload)) {
             Benchmark benchmark = createBenchmark(coordinator);
+            if (readsChanges) {
+                try (FeedProbe probe = new FeedProbe(generatorOptions.readClusterFile(), workload)) {
+                    benchmark.setListener(probe);
+                    Report report = benchmark.executeAllSteps(workloadOptions.createPlan(workload));
+                    feedLag = probe.finishMeasurement();
+                    return report;
+                }
+            }
             if (workload.search().maxStepCount() == 1) {
                 return benchmark.executeAllSteps(workloadOptions.createPlan(workload));
             }

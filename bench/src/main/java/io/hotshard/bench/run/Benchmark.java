@@ -207,6 +207,7 @@ public final class Benchmark {
         for (Generator generator : generators) {
             generator.waitUntilReady();
         }
+        listener.handleReady();
         long delayMs = (coordinator == null ? START_DELAY_MS : REMOTE_START_DELAY_MS)
                 + START_DELAY_PER_GENERATOR_MS * generators.size();
         if (startTime != null) {

@@ -8,6 +8,9 @@ import java.io.IOException;
 public interface RunListener {
     RunListener NONE = new RunListener() {};
 
+    /** The nodes and the generators are ready, and the start time has yet to be chosen. */
+    default void handleReady() {}
+
     /** The generators have their start time, which is still ahead. */
     default void handleStart(RunClock clock) {}
 

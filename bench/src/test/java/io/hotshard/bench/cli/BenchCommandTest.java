@@ -125,6 +125,12 @@ class BenchCommandTest {
     }
 
     @Test
+    void reportsTheLagOfTheChangeFeed() throws IOException {
+        JsonNode lag = runBench(0, "churn --duration 1 --changes").get("changeFeedLag");
+        assertTrue(lag.get("changeCount").asLong() > 0, lag.toString());
+    }
+
+    @Test
     void comparesResultsOfRetriesFromOtherProcesses() throws IOException {
         JsonNode fault = runBench(
                         0,

@@ -49,6 +49,9 @@ public final class ChangeConsumer {
     /** How long the start waits for a shard to check its part of the cursor. */
     private static final long CHECK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A shard that so many successive directories lack is not new, but has been lost with the directory. */
+    private static final long UNKNOWN_SHARD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
     /** Longer than an election, which needs no operator's attention. */
     private static final long MIN_LOGGED_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -214,7 +217,11 @@ public final class ChangeConsumer {
     private long pollShard(ShardFeed shard, Directory directory, long nowNs) {
         if (shard.shardId < directory.getShardCount()
                 && directory.getReplicaNodeIds(shard.shardId).isEmpty()) {
-            abandonShard(shard);
+            abandonShard(shard, ErrorCode.CURSOR_EXPIRED);
+        } else if (shard.shardId >= directory.getShardCount()
+                && shard.getFailureStartNs() <= nowNs - UNKNOWN_SHARD_TIMEOUT_NS
+                && pool.getNodes().stream().anyMatch(NodeConnection::isReady)) {
+            abandonShard(shard, ErrorCode.HISTORY_LOST);
         }
         if (shard.isAwaitingReply() && nowNs >= shard.getDueTimeNs(0)) {
             shard.handleTimeout(nowNs);
@@ -251,10 +258,10 @@ public final class ChangeConsumer {
         return shard.isAwaitingReply() ? shard.getDueTimeNs(0) : wakeTimeNs;
     }
 
-    private void abandonShard(ShardFeed shard) {
+    private void abandonShard(ShardFeed shard, ErrorCode code) {
         unroutedCursors.addAll(shard.removeCursors(RangeCursor::isUnlocated));
         for (RangeCursor cursor : shard.getCursors()) {
-            failRange(cursor.range(), ErrorCode.CURSOR_EXPIRED, "shardId=" + shard.shardId + " has been removed");
+            failRange(cursor.range(), code, "shardId=" + shard.shardId + " no longer exists");
         }
     }
 

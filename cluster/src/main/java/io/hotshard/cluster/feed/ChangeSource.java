@@ -94,10 +94,7 @@ final class ChangeSource {
         RowStore rows = store.getRows();
         RangeCursor.Handoff handoff = cursor.handoff();
         if (cursor.logIndex() == RangeCursor.NO_INDEX) {
-            if (handoff == null || StoredMoves.canStillArrive(rows, handoff, cursor.range())) {
-                return null;
-            }
-            return StoredMoves.hasDroppedArrivals(rows) ? createExpiryError(cursor) : createLossError(cursor.range());
+            return handoff == null ? null : findMissingArrivalError(cursor, handoff);
         }
         HistoryPosition last = StoredHistory.readPosition(rows);
         boolean hasReachedCursor = last.lastId() >= cursor.position().lastId()
@@ -110,6 +107,16 @@ final class ChangeSource {
             return createLossError(cursor.range());
         }
         return log.canReadAfter(cursor.logIndex()) ? null : createExpiryError(cursor);
+    }
+
+    private @Nullable CallError findMissingArrivalError(RangeCursor cursor, RangeCursor.Handoff handoff) {
+        RowStore rows = store.getRows();
+        if (!StoredMoves.canStillArrive(rows, handoff, cursor.range())) {
+            return StoredMoves.hasDroppedArrivals(rows) ? createExpiryError(cursor) : createLossError(cursor.range());
+        }
+        // One replica can lag behind the move's start. If all lack it, a new shard has the ID of a lost one.
+        boolean lacksMove = !StoredMoves.isReceiving(rows, handoff) && log.getReadableIndex() == replica.getCommitIndex();
+        return lacksMove ? createExpiryError(cursor) : null;
     }
 
     private CallError createExpiryError(RangeCursor cursor) {

@@ -56,11 +56,15 @@ public final class StoredMoves {
                         .toList())) {
             return false;
         }
-        Incoming incoming = MoveTable.readRecord(rows, Incoming.class, 0);
         LastMove lastMove = MoveTable.readRecord(rows, LastMove.class, handoff.sourceShardId());
         return lastMove == null
                 || lastMove.moveId() < handoff.moveId()
-                || (incoming != null && incoming.moveId() == handoff.moveId());
+                || isReceiving(rows, handoff);
+    }
+
+    public static boolean isReceiving(RowStore rows, Handoff handoff) {
+        Incoming incoming = MoveTable.readRecord(rows, Incoming.class, 0);
+        return incoming != null && incoming.moveId() == handoff.moveId();
     }
 
     /** Returns the claims to all hashes in a system row, or null if it holds something else. */

@@ -1,0 +1,74 @@
+package io.hotshard.bench.run;
+
+import io.hotshard.client.Change;
+import io.hotshard.client.ChangeFeed;
+import io.hotshard.client.ChangeFeedOptions;
+import io.hotshard.client.ClusterFile;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.hotshard.client.HotshardClient;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.hotshard.bench.generator.RunClock;
+import io.hotshard.ticketing.TicketingApplication;
+import java.util.concurrent.TimeUnit;
+import io.hotshard.bench.workload.Workload;
+import org.HdrHistogram.Histogram;
+
+/** Reads the change feed of all ticketing tables during one run, and measures the time from each commit to its delivery. */
+public final class FeedProbe implements RunListener, AutoCloseable {
+    private static final Duration PAGE_TIMEOUT = Duration.ofMillis(100);
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    /** Covers the commits after the workload's warm-up. The lags include the offset between this clock and the nodes'. */
+    public record Lag(long changeCount, long p50Ms, long p99Ms, long maxMs) {}
+
+    private final HotshardClient client;
+    private final long warmUpMs;
+    private volatile boolean isRunning = true;
+    private @Nullable ChangeFeed feed;
+    private CompletableFuture<Lag> lag = new CompletableFuture<>();
+
+    public FeedProbe(ClusterFile cluster, Workload workload) {
+        this.client = HotshardClient.connect(cluster);
+        this.warmUpMs = TimeUnit.SECONDS.toMillis(workload.warmUpSeconds());
+    }
+
+    @Override
+    public void handleReady() {
+        feed = client.openChangeFeed(new TicketingApplication().getTables(), ChangeFeedOptions.DEFAULT);
+    }
+
+    @Override
+    public void handleStart(RunClock clock) {
+        lag = CompletableFuture.supplyAsync(
+                () -> measureLag(Objects.requireNonNull(feed), clock.startWallMs() + warmUpMs),
+                Thread.ofPlatform().name("feed-probe").daemon()::start);
+    }
+
+    /** Waits until the feed has no further change. */
+    public Lag finishMeasurement() {
+        isRunning = false;
+        return lag.join();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private Lag measureLag(ChangeFeed openFeed, long startTimeMs) {
+        Histogram lagsMs = new Histogram(SIGNIFICANT_DIGITS);
+        List<Change> changes;
+        do {
+            changes = openFeed.readPage(PAGE_TIMEOUT).changes();
+            long nowMs = System.currentTimeMillis();
+            changes.stream()
+                    .filter(change -> change.timeMs() >= startTimeMs)
+                    .forEach(change -> lagsMs.recordValue(Math.max(0, nowMs - change.timeMs())));
+        } while (isRunning || !changes.isEmpty());
+        return new Lag(
+                lagsMs.getTotalCount(), lagsMs.getValueAtPercentile(50), lagsMs.getValueAtPercentile(99), lagsMs.getMaxValue());
+    }
+}

@@ -1,0 +1,177 @@
+package io.hotshard.testkit;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.AutoClose;
+import java.util.BitSet;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.cluster.ChangeRetention;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import java.io.IOException;
+import java.util.List;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.storage.log.RetainedLog;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.SourceCost;
+import java.util.SplittableRandom;
+import io.hotshard.api.Table;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Scenario.HOME;
+
+/** Requests of the change feed to single replicas. */
+final class ChangeFeedScenarioTest {
+    private static final int KIB = 1024;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithChangeRetention(new ChangeRetention(60_000, Long.MAX_VALUE));
+
+    private final CounterApplication.CounterId counter = scenario.getCounterId(HOME, 0);
+
+    @Test
+    void deliversNoSnapshotRowThatALeaderUndoes() {
+        RangeCursor cursor = locatePresent(true);
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ScriptedNetwork.HeldFrames frames = scenario.isolateHomeLeader();
+        scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.runForRoundTrip();
+        List<ChangeMessage> replies = sendRequest(leader, createRead(cursor, SourceCost.LEADER));
+        scenario.waitForSuccessor(leader);
+        frames.dropFrames();
+
+        if (awaitReply(replies) instanceof ChangeMessage.Page page) {
+            assertEquals(0, page.changes().length);
+        }
+    }
+
+    @Test
+    void hotNodeAndLeaderServeOnlyAsALastResort() {
+        RangeCursor cursor = locatePresent(false);
+        ReplicaHost leader = scenario.getLeader(HOME);
+        assertInstanceOf(ChangeMessage.Failure.class, readPage(leader, cursor, SourceCost.FOLLOWER));
+        assertInstanceOf(ChangeMessage.Page.class, readPage(leader, cursor, SourceCost.LEADER));
+
+        scenario.getHosts(HOME).forEach(host -> host.findReplica().watchNodeLoad(() -> 80_000));
+        assertInstanceOf(ChangeMessage.Failure.class, readPage(leader, cursor, SourceCost.LEADER));
+        SimulatedConsumer consumer = startConsumer();
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        assertEquals(1, countChangesUntilIdle(consumer));
+    }
+
+    @Test
+    void continuesWithinASecondOfAFollowersPause() {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.restartProcess(false, false, KIB * KIB);
+        for (int count = 0; count < 60; count++) {
+            scenario.sendCall(INCREMENT, HOME, counter);
+            scenario.cluster.runFor(100);
+        }
+        scenario.getHosts(HOME).get(1).getNode().pauseProcess();
+        scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.cluster.runFor(1_000);
+
+        consumer.storePage();
+        assertEquals(61, countChanges(consumer));
+    }
+
+    @Test
+    void expiresACursorOnlyOnceNoReplicaHasItsEntries() throws IOException {
+        SimulatedConsumer earlyConsumer = startConsumer();
+        SimulatedConsumer lateConsumer = startConsumer();
+        overwriteRow(300);
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            if (!host.equals(scenario.getLeader(HOME))) {
+                RetainedLog.deleteFiles(host.getFiles());
+            }
+        }
+        assertEquals(300, countChangesUntilIdle(earlyConsumer));
+
+        scenario.cluster.runFor(61_000);
+        HotshardException error = assertThrows(HotshardException.class, () -> countChangesUntilIdle(lateConsumer));
+        assertEquals(ErrorCode.CURSOR_EXPIRED, error.getErrorCode());
+    }
+
+    @Test
+    void retainsAtMostAQuarterOfTheDiskAndReleasesItForOtherFiles() {
+        scenario.getHosts(HOME).forEach(host -> host.getFiles().setCapacityBytes(2_000 * KIB));
+        overwriteRow(3_000);
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            long retainedBytes = host.getNode().getHosts().stream()
+                    .mapToLong(sibling -> sibling.findStatus().feed().retainedBytes())
+                    .sum();
+            assertTrue(retainedBytes > 200 * KIB && retainedBytes <= 500 * KIB, "retainedBytes=" + retainedBytes);
+            host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + 24 * KIB);
+        }
+        scenario.cluster.runFor(1_000);
+
+        overwriteRow(1_000);
+    }
+
+    private void overwriteRow(int writeCount) {
+        for (int count = 0; count < writeCount; count++) {
+            scenario.sendPaddedCall(INCREMENT, HOME, List.of(counter), KIB).awaitResult();
+        }
+        scenario.cluster.runFor(1_000);
+    }
+
+    /** Returns a stopped consumer whose cursor is the present. */
+    private SimulatedConsumer startConsumer() {
+        SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, new SplittableRandom(1), null, false);
+        countChangesUntilIdle(consumer);
+        return consumer;
+    }
+
+    private int countChangesUntilIdle(SimulatedConsumer consumer) {
+        consumer.restartProcess(false, true, KIB * KIB);
+        scenario.waitUntil(() -> consumer.storePage() && consumer.hasEnded());
+        consumer.stopProcess();
+        return countChanges(consumer);
+    }
+
+    private static int countChanges(SimulatedConsumer consumer) {
+        return consumer.getChangesByHash().values().stream().mapToInt(List::size).sum();
+    }
+
+    private RangeCursor locatePresent(boolean needsSnapshot) {
+        var present = (ChangeMessage.Present) awaitReply(sendRequest(scenario.getLeader(HOME), new ChangeMessage.Locate(0)));
+        ShardRange range = scenario.getLeader(HOME).findStatus().ranges().owned().getFirst();
+        return RangeCursor.createUnlocated(range, needsSnapshot).withPosition(present.logIndex(), present.position());
+    }
+
+    private static ChangeMessage createRead(RangeCursor cursor, SourceCost maxCost) {
+        BitSet tableIds = new BitSet();
+        tableIds.set(0, Table.MAX_ID);
+        return new ChangeMessage.Read(0, tableIds, List.of(cursor), KIB, 1_000, maxCost);
+    }
+
+    private ChangeMessage readPage(ReplicaHost host, RangeCursor cursor, SourceCost maxCost) {
+        return awaitReply(sendRequest(host, createRead(cursor, maxCost)));
+    }
+
+    private ChangeMessage awaitReply(List<ChangeMessage> replies) {
+        scenario.waitUntil(() -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
+    private static List<ChangeMessage> sendRequest(ReplicaHost host, ChangeMessage request) {
+        List<ChangeMessage> replies = new ArrayList<>();
+        ClientConnection connection = new ClientConnection() {
+            @Override
+            public void sendFrame(byte[] frame) {
+                replies.add(ChangeMessage.decodeFrame(frame));
+            }
+
+            @Override
+            public boolean isWritable() {
+                return true;
+            }
+        };
+        host.deliverInput(replica -> replica.receiveClientFrame(connection, request.encodeFrame(HOME)));
+        return replies;
+    }
+}
