@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.node.ReplicaLifecycle;
+import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
@@ -26,6 +27,7 @@ final class ReplicaHost {
     /** Null unless the running process hosts the replica. */
     private @Nullable SimulatedReplicaDriver driver;
 
+    private long readDelayNs;
     private double diskSlowdown = 1;
     private boolean everCorrupted;
     private boolean openable = true;
@@ -74,6 +76,15 @@ final class ReplicaHost {
     ShardStatus findStatus() {
         ShardReplica replica = findReplica();
         return replica == null ? null : replica.getStatus();
+    }
+
+    /** Adds delayNs to each step of a task in the READ queue. */
+    void setReadDelayNs(long delayNs) {
+        readDelayNs = delayNs;
+    }
+
+    long getAddedDelayNs(Disk.Queue queue) {
+        return queue == Disk.Queue.READ ? readDelayNs : 0;
     }
 
     void setDiskSlowdown(double factor) {

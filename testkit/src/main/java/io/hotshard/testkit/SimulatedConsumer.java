@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class SimulatedConsumer {
     private final PollTimer pollTimer;
     private @Nullable ChangeConsumer consumer;
     private @Nullable String cursor;
+    private UUID clusterId = new UUID(1, 1);
     private boolean hasEnded;
 
     SimulatedConsumer(SimulatedCluster cluster, RandomGenerator random, @Nullable ShardRange slice, boolean snapshot) {
@@ -46,6 +48,10 @@ final class SimulatedConsumer {
                 cluster.getEvents(), random, Runnable::run, () -> consumer == null ? Long.MAX_VALUE : consumer.poll());
     }
 
+    void setClusterId(UUID newClusterId) {
+        clusterId = newClusterId;
+    }
+
     /** Starts a process from the stored cursor. A running one loses its buffer. */
     void restartProcess(boolean reset, boolean exitWhenIdle, int bufferBytes) {
         stopProcess();
@@ -53,7 +59,7 @@ final class SimulatedConsumer {
         cluster.getCatalog().getTables().forEach(table -> tableIds.set(table.getId()));
         consumer = new ChangeConsumer(
                 SimulatedClient.listSeedAddresses(cluster),
-                null,
+                clusterId,
                 "token",
                 new Subscription(tableIds, slice, cursor, snapshot, reset, exitWhenIdle, bufferBytes),
                 SimulatedClient.createConnector(

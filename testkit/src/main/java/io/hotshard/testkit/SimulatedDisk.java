@@ -36,9 +36,9 @@ final class SimulatedDisk implements Disk {
             try {
                 host.getNode().getCpu().chargeDiskTask();
                 T result = task.run(host.getFiles());
-                scheduleStep(() -> {
+                scheduleStep(queue, () -> {
                     tasks.removeFirst();
-                    startNextTask(tasks);
+                    startNextTask(queue, tasks);
                     lifecycle.runGuarded(() -> onCompleted.accept(result));
                 });
             } catch (IOException e) {
@@ -46,7 +46,7 @@ final class SimulatedDisk implements Disk {
             }
         });
         if (tasks.size() == 1) {
-            startNextTask(tasks);
+            startNextTask(queue, tasks);
         }
     }
 
@@ -54,15 +54,15 @@ final class SimulatedDisk implements Disk {
         stopped = true;
     }
 
-    private void startNextTask(ArrayDeque<Runnable> tasks) {
+    private void startNextTask(Queue queue, ArrayDeque<Runnable> tasks) {
         if (!tasks.isEmpty()) {
-            scheduleStep(tasks.getFirst());
+            scheduleStep(queue, tasks.getFirst());
         }
     }
 
-    private void scheduleStep(Runnable step) {
+    private void scheduleStep(Queue queue, Runnable step) {
         events.schedule(
-                host.drawDiskDelayNs(),
+                host.drawDiskDelayNs() + host.getAddedDelayNs(queue),
                 () -> host.getNode().execute(() -> {
                     if (!stopped) {
                         step.run();

@@ -1,28 +1,34 @@
 package io.hotshard.testkit;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import java.util.BitSet;
-import io.hotshard.protocol.feed.ChangeMessage;
-import io.hotshard.cluster.ChangeRetention;
-import io.hotshard.engine.context.ClientConnection;
-import io.hotshard.api.ErrorCode;
-import io.hotshard.api.HotshardException;
-import java.io.IOException;
-import java.util.List;
-import io.hotshard.protocol.feed.RangeCursor;
-import io.hotshard.storage.log.RetainedLog;
-import io.hotshard.protocol.ShardRange;
-import io.hotshard.protocol.feed.SourceCost;
-import java.util.SplittableRandom;
-import io.hotshard.api.Table;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Table;
+import io.hotshard.cluster.ChangeRetention;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SourceCost;
+import io.hotshard.storage.log.RetainedLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 /** Requests of the change feed to single replicas. */
 final class ChangeFeedScenarioTest {
@@ -44,9 +50,66 @@ final class ChangeFeedScenarioTest {
         scenario.waitForSuccessor(leader);
         frames.dropFrames();
 
-        if (awaitReply(replies) instanceof ChangeMessage.Page page) {
-            assertEquals(0, page.changes().length);
+        assertEquals(
+                0,
+                assertInstanceOf(ChangeMessage.Page.class, awaitReply(replies)).changes().length);
+    }
+
+    @Test
+    void scansNoRowsThatAreAheadOfTheReplay() {
+        for (int key = 1; key <= 200; key++) {
+            scenario.sendPaddedCall(INCREMENT, HOME, List.of(scenario.getCounterId(HOME, -key)), KIB)
+                    .awaitResult();
         }
+        Map<Long, RangeCursor> cursorsByIndex = new HashMap<>();
+        for (int count = 0; count < 500; count++) {
+            scenario.sendPaddedCall(INCREMENT, HOME, List.of(counter), KIB).awaitResult();
+            RangeCursor cursor = locatePresent(true);
+            cursorsByIndex.put(cursor.logIndex(), cursor);
+        }
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        follower.closeReplica();
+        follower.setReadDelayNs(200 * EventQueue.MS);
+        follower.openReplica();
+        scenario.waitUntil(() ->
+                follower.findStatus() != null && follower.findStatus().replica().verified());
+        RangeCursor cursor = cursorsByIndex.get(follower.findStatus().replica().appliedIndex());
+
+        ChangeMessage reply = readPage(follower, cursor, SourceCost.FOLLOWER);
+
+        String message =
+                assertInstanceOf(ChangeMessage.Failure.class, reply).error().message();
+        assertTrue(message.contains("checkpoint's end"), message);
+    }
+
+    @Test
+    void deliversAWriteInTheActivationBatchAndNoneOfTheMove() {
+        SimulatedConsumer consumer = startConsumer();
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        ScriptedNetwork.HeldFrames activations = scenario.network.holdMessages(MoveMessage.Activate.class);
+        ShardRange range = locatePresent(false).range().withShardId(THIRD);
+        scenario.getLeader(HOME).deliverInput(replica -> replica.startMove(range));
+        scenario.waitUntil(() ->
+                !scenario.network.findSentFrames(MoveMessage.Activate.class).isEmpty());
+        ScriptedNetwork.PeerFrame activation =
+                scenario.network.findSentFrames(MoveMessage.Activate.class).getFirst();
+
+        scenario.getLeader(THIRD).findReplica().receivePeerFrame(activation.senderNodeId(), activation.bytes());
+        scenario.createCall(INCREMENT, HOME, counter)
+                .sendTo(scenario.getLeader(THIRD))
+                .awaitResult();
+        activations.dropFrames();
+
+        assertEquals(2, countChangesUntilIdle(consumer));
+    }
+
+    @Test
+    void refusesTheCursorOfAnotherCluster() {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.setClusterId(new UUID(2, 2));
+
+        HotshardException error = assertThrows(HotshardException.class, () -> countChangesUntilIdle(consumer));
+        assertEquals(ErrorCode.HISTORY_LOST, error.getErrorCode());
     }
 
     @Test
@@ -134,19 +197,23 @@ final class ChangeFeedScenarioTest {
     }
 
     private static int countChanges(SimulatedConsumer consumer) {
-        return consumer.getChangesByHash().values().stream().mapToInt(List::size).sum();
+        return consumer.getChangesByHash().values().stream()
+                .mapToInt(List::size)
+                .sum();
     }
 
     private RangeCursor locatePresent(boolean needsSnapshot) {
-        var present = (ChangeMessage.Present) awaitReply(sendRequest(scenario.getLeader(HOME), new ChangeMessage.Locate(0)));
-        ShardRange range = scenario.getLeader(HOME).findStatus().ranges().owned().getFirst();
+        var present =
+                (ChangeMessage.Present) awaitReply(sendRequest(scenario.getLeader(HOME), new ChangeMessage.Locate(0)));
+        ShardRange range =
+                scenario.getLeader(HOME).findStatus().ranges().owned().getFirst();
         return RangeCursor.createUnlocated(range, needsSnapshot).withPosition(present.logIndex(), present.position());
     }
 
     private static ChangeMessage createRead(RangeCursor cursor, SourceCost maxCost) {
         BitSet tableIds = new BitSet();
         tableIds.set(0, Table.MAX_ID);
-        return new ChangeMessage.Read(0, tableIds, List.of(cursor), KIB, 1_000, maxCost);
+        return new ChangeMessage.Read(0, tableIds, List.of(cursor), KIB * KIB, 20, maxCost);
     }
 
     private ChangeMessage readPage(ReplicaHost host, RangeCursor cursor, SourceCost maxCost) {

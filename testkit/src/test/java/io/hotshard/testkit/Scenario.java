@@ -1,10 +1,10 @@
 package io.hotshard.testkit;
 
-import io.hotshard.cluster.ChangeRetention;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.heap.HeapBudget;

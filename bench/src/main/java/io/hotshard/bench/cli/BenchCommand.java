@@ -1,12 +1,12 @@
 package io.hotshard.bench.cli;
 
-import io.hotshard.bench.run.FeedProbe;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.bench.generator.RunResult;
 import io.hotshard.bench.measurement.Report;
 import io.hotshard.bench.order.FullOrderBenchmark;
 import io.hotshard.bench.run.Benchmark;
 import io.hotshard.bench.run.Coordinator;
+import io.hotshard.bench.run.FeedProbe;
 import io.hotshard.bench.run.RateSearch;
 import io.hotshard.bench.run.StateDirectory;
 import io.hotshard.bench.workload.Json;
@@ -108,7 +108,9 @@ public final class BenchCommand implements Subcommand {
         if (workloadName.equals(FullOrderBenchmark.WORKLOAD_NAME)) {
             return measureFullOrder();
         }
-        if (readsChanges && (step != null || workloadOptions.createWorkload(workloadName).search().maxStepCount() > 1)) {
+        if (readsChanges
+                && (step != null
+                        || workloadOptions.createWorkload(workloadName).search().maxStepCount() > 1)) {
             throw new IllegalArgumentException("--changes needs a single run: give --rate, and no --step");
         }
         Report report = step == null || stateDirectory == null

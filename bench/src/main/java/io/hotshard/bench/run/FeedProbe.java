@@ -1,20 +1,20 @@
 package io.hotshard.bench.run;
 
+import io.hotshard.bench.generator.RunClock;
+import io.hotshard.bench.workload.Workload;
 import io.hotshard.client.Change;
 import io.hotshard.client.ChangeFeed;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.ClusterFile;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.hotshard.client.HotshardClient;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.hotshard.bench.generator.RunClock;
 import io.hotshard.ticketing.TicketingApplication;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import io.hotshard.bench.workload.Workload;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the change feed of all ticketing tables during one run, and measures the time from each commit to its delivery. */
 public final class FeedProbe implements RunListener, AutoCloseable {
@@ -69,6 +69,9 @@ public final class FeedProbe implements RunListener, AutoCloseable {
                     .forEach(change -> lagsMs.recordValue(Math.max(0, nowMs - change.timeMs())));
         } while (isRunning || !changes.isEmpty());
         return new Lag(
-                lagsMs.getTotalCount(), lagsMs.getValueAtPercentile(50), lagsMs.getValueAtPercentile(99), lagsMs.getMaxValue());
+                lagsMs.getTotalCount(),
+                lagsMs.getValueAtPercentile(50),
+                lagsMs.getValueAtPercentile(99),
+                lagsMs.getMaxValue());
     }
 }

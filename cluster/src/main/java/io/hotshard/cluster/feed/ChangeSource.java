@@ -115,7 +115,8 @@ final class ChangeSource {
             return StoredMoves.hasDroppedArrivals(rows) ? createExpiryError(cursor) : createLossError(cursor.range());
         }
         // One replica can lag behind the move's start. If all lack it, a new shard has the ID of a lost one.
-        boolean lacksMove = !StoredMoves.isReceiving(rows, handoff) && log.getReadableIndex() == replica.getCommitIndex();
+        boolean lacksMove =
+                !StoredMoves.isReceiving(rows, handoff) && log.getReadableIndex() == replica.getCommitIndex();
         return lacksMove ? createExpiryError(cursor) : null;
     }
 

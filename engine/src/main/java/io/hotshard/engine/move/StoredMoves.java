@@ -57,9 +57,7 @@ public final class StoredMoves {
             return false;
         }
         LastMove lastMove = MoveTable.readRecord(rows, LastMove.class, handoff.sourceShardId());
-        return lastMove == null
-                || lastMove.moveId() < handoff.moveId()
-                || isReceiving(rows, handoff);
+        return lastMove == null || lastMove.moveId() < handoff.moveId() || isReceiving(rows, handoff);
     }
 
     public static boolean isReceiving(RowStore rows, Handoff handoff) {
