@@ -1,5 +1,8 @@
 package io.hotshard.testkit;
 
+import io.hotshard.api.HotshardException;
+import java.util.SplittableRandom;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.DELETE;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
@@ -75,6 +78,25 @@ final class RangeRecoveryScenarioTest {
 
         replies.dropFrames();
         assertSingleOwner(THIRD, 3);
+    }
+
+    @Test
+    void endsAChangeFeedWhoseNextChangesWereInLostEntries() {
+        SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, new SplittableRandom(1), null, false);
+        consumer.restartProcess(false, false, 1024);
+        scenario.waitUntil(consumer::storePage);
+        consumer.stopProcess();
+        Backup source = copyShard(HOME);
+        incrementAt(HOME);
+        moveRange(HOME, THIRD);
+        recoverShards(source);
+        assertSingleOwner(THIRD, 1);
+
+        consumer.restartProcess(false, true, 1024);
+
+        HotshardException error = assertThrows(
+                HotshardException.class, () -> scenario.waitUntil(() -> consumer.storePage() && consumer.hasEnded()));
+        assertEquals(ErrorCode.HISTORY_LOST, error.getErrorCode());
     }
 
     @Test
