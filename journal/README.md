@@ -13,6 +13,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A few busy rows on different shards](design/busy-rows.md)
 - [The call path](design/call-path.md)
 - [Call states, and the stages of the executor](design/call-states.md)
+- [The change feed](design/change-feed.md)
 - [Checkpoints](design/checkpoints.md)
 - [Clients echo the positions that they have seen](design/client-positions.md)
 - [The client](design/client.md)
@@ -40,6 +41,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [Loans](design/loans.md)
+- [Keeping compacted log for the change feed](design/log-retention.md)
 - [The log's files](design/log.md)
 - [One memory budget](design/memory-budget.md)
 - [The module layout, and concurrent test stages](design/modules-and-ci.md)

@@ -1,8 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.api.HotshardException;
-import java.util.SplittableRandom;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.DELETE;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
@@ -13,9 +10,11 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.engine.LinkFrame;
@@ -40,6 +39,7 @@ import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
