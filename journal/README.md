@@ -40,6 +40,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Loans of intervals, and the order of transaction IDs](design/interval-loans.md)
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
+- [One cycle for a hot leader's packets](design/loan-cycle.md)
 - [Loans](design/loans.md)
 - [Keeping compacted log for the change feed](design/log-retention.md)
 - [The log's files](design/log.md)

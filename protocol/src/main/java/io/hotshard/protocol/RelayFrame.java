@@ -41,7 +41,7 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
         OFFER,
         /** Like CALLS, in a session whose clients have all authenticated with the admin token. */
         ADMIN_CALLS(FrameType.CALLS, FrameType.EXPORT),
-        /** Replica to relay: decline the shard's clients, because only this relay pauses repeatedly. */
+        /** Replica to relay: decline the shard's clients, because only this relay is slow or pauses repeatedly. */
         DISMISS;
 
         /** Empty if the payload is no frame. */

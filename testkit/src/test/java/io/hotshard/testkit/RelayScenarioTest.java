@@ -271,6 +271,23 @@ final class RelayScenarioTest {
         assertMaxGap(50);
     }
 
+    /** Its stalls are too short for any timeout, as on a machine whose host is overloaded. */
+    @Test
+    void replacesRelayThatIsSlowerThanItsPeers() {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        SimulatedNode relayNode = cluster.getNodes().get(getUsedRelayNodeIds().getFirst());
+        for (int stallCount = 0; stallCount < 70; stallCount++) {
+            relayNode.pauseProcess();
+            cluster.runFor(50);
+            relayNode.resumeProcess();
+            cluster.runFor(15);
+        }
+
+        assertFalse(getUsedRelayNodeIds().contains(relayNode.getNodeId()));
+        assertEquals(0, countClientFrames(getLeaderNode()));
+    }
+
     @Test
     void keepsCrowdOnRelaysWhileExecutorStalls() {
         startCluster(8);

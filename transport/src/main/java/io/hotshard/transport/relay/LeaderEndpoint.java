@@ -1,6 +1,7 @@
 package io.hotshard.transport.relay;
 
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.RelayFrame.Kind;
@@ -22,12 +23,19 @@ final class LeaderEndpoint {
 
     private static final long RECENT_USE_NS = 500_000_000;
 
+    /** A slow relay carries no link frames for this long, so at most two are excluded at a time. */
+    private static final long SLOW_RELAY_EXCLUSION_NS = 2 * SlowRelayMonitor.DISMISSAL_INTERVAL_NS;
+
     private final RelayContext context;
+    private final RelaySelector linkRelays;
+    private final Clock clock;
     private final Map<Integer, Shard> shardsById = new ConcurrentHashMap<>();
     private final Map<Integer, Long> lastUseNsByRelayNodeId = new ConcurrentHashMap<>();
 
-    LeaderEndpoint(RelayContext context) {
+    LeaderEndpoint(RelayContext context, RelaySelector linkRelays, Clock clock) {
         this.context = context;
+        this.linkRelays = linkRelays;
+        this.clock = clock;
     }
 
     List<Integer> getRelayNodeIds(long nowNs) {
@@ -45,13 +53,18 @@ final class LeaderEndpoint {
         }
     }
 
-    /** Only one thread calls this. */
+    /** The peer driver's thread only. */
     void receiveCalls(int relayNodeId, RelayFrame calls, long nowNs) {
         Shard shard = ensureShard(calls.shardId());
         if (!CallFrame.isProbe(calls.payload())) {
             lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
             if (calls.kind() == Kind.CALLS && shard.pauses.recordFrame(relayNodeId, calls.crowdLoad() > 0, nowNs)) {
                 context.sendFrame(relayNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
+            }
+            int slowNodeId = shard.slowRelays.recordCalls(relayNodeId, calls.crowdLoad() > 0, nowNs);
+            if (slowNodeId != Frames.NO_NODE) {
+                context.sendFrame(slowNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
+                linkRelays.excludeUntil(slowNodeId, nowNs + SLOW_RELAY_EXCLUSION_NS);
             }
         }
         shard.recordReport(calls.crowdLoad() > 0, calls.payload().length, nowNs);
@@ -74,6 +87,7 @@ final class LeaderEndpoint {
         private final Set<StreamConnection> redirectedClients = new HashSet<>();
         private final Map<SessionKey, Session> sessionsByKey = new ConcurrentHashMap<>();
         private final RelayPauseMonitor pauses = new RelayPauseMonitor();
+        private final SlowRelayMonitor slowRelays = new SlowRelayMonitor();
         private long nextRedirectNs = Long.MIN_VALUE;
         /** The node's load as of the last frame, or 0 if this shard has no crowd. */
         private volatile int crowdLoad;
@@ -102,9 +116,12 @@ final class LeaderEndpoint {
         Session ensureSession(SessionKey key, long sessionId) {
             Session session = sessionsByKey.get(key);
             if (session == null || session.sessionId() != sessionId) {
-                Consumer<byte[]> replySender = replies -> context.sendFrame(
-                        key.relayNodeId(),
-                        new RelayFrame(Kind.REPLIES, shardId, sessionId, crowdLoad, replies).encodeFrame());
+                Consumer<byte[]> replySender = replies -> {
+                    slowRelays.recordReplies(key.relayNodeId(), clock.getMonotonicNs());
+                    context.sendFrame(
+                            key.relayNodeId(),
+                            new RelayFrame(Kind.REPLIES, shardId, sessionId, crowdLoad, replies).encodeFrame());
+                };
                 session = new Session(sessionId, context.host.openConnection(replySender, key.isAdministrator()));
                 sessionsByKey.put(key, session);
             }

@@ -41,9 +41,9 @@ public final class RelayRouter {
         this.clock = clock;
         this.context = new RelayContext(nodeId, framesPerSecond, host);
         this.calls = new CallRelay(context, this::sendBurst, random);
-        this.endpoint = new LeaderEndpoint(context);
         this.paths = new DirectPaths(context);
         this.linkRelays = new RelaySelector(context, paths);
+        this.endpoint = new LeaderEndpoint(context, linkRelays, clock);
         this.links = new LinkRelay(context, paths, linkRelays);
         this.callDriver = host.createClientDriver(() -> calls.poll(clock.getMonotonicNs()));
         this.linkDriver = host.createPeerDriver(() -> links.poll(clock.getMonotonicNs()));
