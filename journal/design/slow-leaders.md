@@ -5,7 +5,8 @@ said healthy. An [earlier attempt](../bugs/replication/slow-leader-keeps-leading
 machine that was slow from the start, and could not tell costly calls from slowness.
 
 **Design.** Each node measures a speed that its own load does not lower (`CpuSpeedMeter`). Followers report it with their acknowledgements,
-and the leader transfers to one that is 25% faster for 3 s, or twice as fast for 1 s (`SlowLeaderDetector`).
+and a leader with 20,000 calls/s or a lasting backlog transfers to one that is 25% faster for 3 s, or twice as fast for 1 s (`SlowLeaderDetector`).
+Any other leader needs one that is 2.5 times as fast for 10 s.
 
 ## The speed
 
@@ -30,7 +31,7 @@ One node on two cores, offered 120,000 purchases/s:
 | Four ordinary busy loops | 1,703 | 50% |
 | A quota of 0.2 cores | 506 | 84% |
 
-Steal and a lower clock rate could not be produced on that machine. Only unit tests and the simulator cover them.
+Steal and a lower clock rate could not be produced on that machine.
 
 ## Real processes
 
@@ -46,6 +47,12 @@ One audited run of each:
 | Not slowed, with five times the load | none | 27 to 57 |
 
 The later refusals are those of the new leader, which shared its two cores with the generator and the other follower.
+
+## Rented machines
+
+A hot leader with a speed of 1,386 handed over to one with 3,389, 2.6 s after the sale began. But with the same thresholds for all leaders, 40 ordinary servers
+made **184 transfers in four minutes**. Steal of 10 to 40% is normal there, and moves within seconds. Only 33 of them still had leaders, and the busiest used 1.36 cores instead
+of 1.13. At the transfer, the follower was 1.5 times as fast in 93 cases, twice as fast in 41, and 2.5 times as fast in one. That gave the threshold for lightly loaded leaders.
 
 ## What failed
 

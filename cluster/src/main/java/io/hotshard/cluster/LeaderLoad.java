@@ -7,9 +7,19 @@ final class LeaderLoad {
     /** The rate rises at once, and falls with this time constant, so that leadership does not move between bursts. */
     private static final double DECAY_NS = 5e9;
 
+    /** A quarter of an on-sale's purchases. */
+    private static final long HEAVY_CALLS_PER_SECOND = 20_000;
+    /** A queue is a backlog if it holds the calls of this time, and at least MIN_BACKLOG_CALL_COUNT. */
+    private static final int BACKLOG_MS = 50;
+
+    private static final int MIN_BACKLOG_CALL_COUNT = 64;
+    /** One stall causes a backlog in fewer consecutive samples. */
+    private static final int MIN_BACKLOG_SAMPLE_COUNT = 4;
+
     private LeaderThread thread = new LeaderThread();
     private long callsPerSecond;
     private boolean contended;
+    private long backlogSampleCount;
     private long lastReplyCount;
     private long lastUpdateNs;
 
@@ -37,6 +47,17 @@ final class LeaderLoad {
         long competingRate = getCompetingCallsPerSecond();
         long spareRate = (long) (capacityRatio * (callsPerSecond + competingRate)) - callsPerSecond;
         return Math.max(competingRate, Math.min(spareRate, callsPerSecond));
+    }
+
+    /** Returns whether a faster CPU would shorten this leader's replies noticeably. */
+    boolean needsCpu() {
+        return callsPerSecond >= HEAVY_CALLS_PER_SECOND || backlogSampleCount >= MIN_BACKLOG_SAMPLE_COUNT;
+    }
+
+    /** queuedCallCount includes the calls that wait in clients. */
+    void sampleQueue(int queuedCallCount) {
+        boolean hasBacklog = queuedCallCount >= Math.max(MIN_BACKLOG_CALL_COUNT, callsPerSecond * BACKLOG_MS / 1_000);
+        backlogSampleCount = hasBacklog ? backlogSampleCount + 1 : 0;
     }
 
     /** replyCount is the total since the replica opened. */

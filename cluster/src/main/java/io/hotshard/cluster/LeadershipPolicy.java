@@ -109,6 +109,7 @@ final class LeadershipPolicy {
             load.clearRate();
         }
         replica.setCompetingLoad(load.getCompetingCallsPerSecond());
+        load.sampleQueue(engine.getQueuedCallCount());
         replica.setCpuSpeed(speeds.getReportedSpeed(nowNs));
         speeds.addSample(engine.isServing() ? replica.getStatus().followers() : List.of(), nowNs);
         hadBusierLeader = load.hasBusierLeader();
@@ -127,7 +128,7 @@ final class LeadershipPolicy {
 
     /** Returns whether a transfer has started. An idle shard moves too, so that a sale starts on a fast node. */
     private boolean moveToFasterNode(long nowNs) {
-        for (FollowerStatus follower : speeds.listFasterFollowers(nowNs)) {
+        for (FollowerStatus follower : speeds.listFasterFollowers(load.needsCpu(), nowNs)) {
             long maxLoad = load.computeMaxCompetingRate(speeds.computeCapacityRatio(follower));
             if (replica.transferLeadership(follower.nodeId(), maxLoad)) {
                 speeds.recordTransfer(nowNs);

@@ -15,8 +15,12 @@ import java.util.function.IntSupplier;
  */
 final class SlowLeaderDetector {
     private static final long CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(3);
-    /** Applies to a follower that is twice as fast, since noise cannot explain that. */
+    /** Applies to a follower that is twice as fast. */
     private static final long SHORT_CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(1);
+    /** Ordinary steal halves a speed for seconds. A lightly loaded leader ignores that, so that leaders stay spread. */
+    private static final int LIGHT_LOAD_PERCENT = 150;
+
+    private static final long LIGHT_LOAD_CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(10);
     /** Steal and quotas slow only a busy node, so a former leader would otherwise look fast, and lead again. */
     private static final long SPEED_LIMIT_NS = TimeUnit.MINUTES.toNanos(10);
     /** Leadership returns to a replica that is at most this part of slowLeaderPercent slower. */
@@ -26,6 +30,7 @@ final class SlowLeaderDetector {
     private final int slowLeaderPercent;
     private List<FollowerStatus> followers = List.of();
     private Map<Integer, Long> fasterSinceNsByNodeId = Map.of();
+    private Map<Integer, Long> muchFasterSinceNsByNodeId = Map.of();
     private int speedBeforeLeading;
     private int speedLimit;
     private long speedLimitEndNs = Long.MIN_VALUE;
@@ -47,22 +52,32 @@ final class SlowLeaderDetector {
         if (followers.isEmpty()) {
             speedBeforeLeading = cpuSpeed.getAsInt();
         }
-        Map<Integer, Long> sinceNsByNodeId = new HashMap<>();
-        for (FollowerStatus follower : followers) {
-            if (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), slowLeaderPercent)) {
-                sinceNsByNodeId.put(follower.nodeId(), fasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs));
-            }
-        }
-        fasterSinceNsByNodeId = sinceNsByNodeId;
+        fasterSinceNsByNodeId = updateStartTimes(fasterSinceNsByNodeId, slowLeaderPercent, nowNs);
+        muchFasterSinceNsByNodeId = updateStartTimes(muchFasterSinceNsByNodeId, Math.max(slowLeaderPercent, LIGHT_LOAD_PERCENT), nowNs);
     }
 
-    /** Returns the followers that should lead instead of this replica, the fastest first. */
-    List<FollowerStatus> listFasterFollowers(long nowNs) {
+    private Map<Integer, Long> updateStartTimes(Map<Integer, Long> startNsByNodeId, int percent, long nowNs) {
+        Map<Integer, Long> newStartNsByNodeId = new HashMap<>();
+        for (FollowerStatus follower : followers) {
+            if (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), percent)) {
+                newStartNsByNodeId.put(follower.nodeId(), startNsByNodeId.getOrDefault(follower.nodeId(), nowNs));
+            }
+        }
+        return newStartNsByNodeId;
+    }
+
+    private boolean isConfirmedFaster(FollowerStatus follower, boolean needsCpu, long nowNs) {
+        if (!needsCpu) {
+            return nowNs - muchFasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs) >= LIGHT_LOAD_CONFIRMATION_NS;
+        }
+        return nowNs - fasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs)
+                >= (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), 100) ? SHORT_CONFIRMATION_NS : CONFIRMATION_NS);
+    }
+
+    /** Returns the followers that should lead instead of this replica, the fastest first. See {@link LeaderLoad#needsCpu}. */
+    List<FollowerStatus> listFasterFollowers(boolean needsCpu, long nowNs) {
         return followers.stream()
-                .filter(follower -> nowNs - fasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs)
-                        >= (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), 100)
-                                ? SHORT_CONFIRMATION_NS
-                                : CONFIRMATION_NS))
+                .filter(follower -> isConfirmedFaster(follower, needsCpu, nowNs))
                 .sorted(Comparator.comparingInt(FollowerStatus::cpuSpeed).reversed())
                 .toList();
     }

@@ -104,6 +104,11 @@ public final class ShardEngine implements StateMachine {
         return pipelineStatistics.countReplies();
     }
 
+    /** Includes the calls that wait in clients. */
+    public int getQueuedCallCount() {
+ return queue.getBacklogCallCount();
+ }
+
     public long getLoggedBytes() {
         return pipelineStatistics.getBatchBytes();
     }

@@ -102,7 +102,7 @@ final class LeaderThreadTest {
     void movesHotShardFromSlowNodeToOneThatLeadsLighterShard() {
         scenario.cluster.getNodes().getFirst().getCpu().setSlowdown(3);
 
-        runDeposits(3_500, 8, 4, 4, 0);
+        runDeposits(3_500, 22, 4, 4, 0);
 
         assertFalse(getLeaderNodeIds().subList(0, 3).contains(0), "leaderNodeIds=" + getLeaderNodeIds());
     }

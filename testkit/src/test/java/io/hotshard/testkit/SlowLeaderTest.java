@@ -31,9 +31,18 @@ final class SlowLeaderTest {
     @Test
     void leavesSlowNodeBeforeLoadStarts() {
         scenario.getHotNode().getCpu().setSlowdown(10);
-        scenario.cluster.runFor(5_000);
+        scenario.cluster.runFor(13_000);
 
         assertServesWholeLoad(scenario.runLoad(1, 1));
+    }
+
+    @Test
+    void keepsLightlyLoadedLeaderWithHalfTheSpeed() {
+        scenario.getHotNode().getCpu().setSlowdown(2);
+        scenario.cluster.runFor(15_000);
+        scenario.runLoad(0.2, 2);
+
+        assertEquals(scenario.getHotNode(), getLeaderNode());
     }
 
     @Test
@@ -56,7 +65,7 @@ final class SlowLeaderTest {
     void triesEachReplicaOnceIfHostsThrottleEveryLeader() {
         long startTerm = scenario.getHotShard().getTerm();
 
-        for (int second = 0; second < 40; second++) {
+        for (int second = 0; second < 80; second++) {
             SimulatedNode leader = getLeaderNode();
             scenario.cluster.getNodes().forEach(node -> node.getCpu().setSlowdown(node.equals(leader) ? 3 : 1));
             scenario.cluster.runFor(1_000);
@@ -68,7 +77,7 @@ final class SlowLeaderTest {
     @Test
     void returnsToRecoveredPreferredReplicaAfterTenMinutes() {
         scenario.getHotNode().getCpu().setSlowdown(3);
-        scenario.cluster.runFor(5_000);
+        scenario.cluster.runFor(13_000);
         scenario.getHotNode().getCpu().setSlowdown(1);
 
         scenario.cluster.runFor(590_000);
