@@ -242,7 +242,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An export returned wrong rows after a failed detour](bugs/network/export-after-failed-detour.md)
 - [Exports and bulk calls timed out if their client could not reach the leader](bugs/network/export-has-no-detour.md)
 - [An automatic isolation changed the relays of a sale](bugs/network/isolation-changes-relays.md)
-- [A client that is cut off from over 16 leaders takes no detour](bugs/network/no-detour-for-many-shards.md)
+- [A client that was cut off from over 16 leaders took no detour](bugs/network/no-detour-for-many-shards.md)
 - [Commands and a memory limit kept an outdated list of nodes](bugs/network/outdated-node-list.md)
 - [A move or an answer sent a frame above the limit](bugs/network/oversized-frames.md)
 - [A relay that paused repeatedly was kept](bugs/network/pausing-relay-is-kept.md)
@@ -278,6 +278,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A repeated `remove-node` failed on a local cluster](bugs/operations/repeated-local-removal.md)
 - [Errors printed secrets, and a caller's text forged log lines](bugs/operations/secrets-and-forged-lines.md)
 - [The stopped nodes of an ended isolation could not be removed](bugs/operations/spare-shard-blocks-removal.md)
+- [A shard with a stalled executor was healthy, and not hot](bugs/operations/stalled-executor-called-healthy.md)
 - [A stalled log collector hung every node](bugs/operations/stalled-log.md)
 - [`status` asked for more nodes than a shard needed](bugs/operations/status-asks-for-too-many-nodes.md)
 - [`status` advised `recover` for a shard that was being created](bugs/operations/status-blames-new-shard.md)
@@ -304,6 +305,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Replication
 
+- [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)

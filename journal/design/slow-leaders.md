@@ -8,6 +8,8 @@ machine that was slow from the start, and could not tell costly calls from slown
 and a leader with 20,000 calls/s or a lasting backlog transfers to one that is 25% faster for 3 s, or twice as fast for 1 s (`SlowLeaderDetector`).
 Any other leader needs one that is 2.5 times as fast for 10 s.
 
+`isolate` prefers nodes within a fifth of the highest speed, and `status` names those with half of the median.
+
 ## The speed
 
 Four times a second, a thread multiplies three factors. The speed is the median of seven such samples.
@@ -42,6 +44,7 @@ One audited run of each:
 |---|---|---|
 | A real-time process takes two thirds, before this change | never | 62, 46, 54, 38, 46, 44, 50, 43, 51, 62 |
 | The same, now | 2.1 s | 64, 62, 5, 7, 3, 0, 0, 0, 0, 0 |
+| The same, with the final thresholds | 2.2 s | 37, 52, 1, 0, 0, 0, 0, 0, 0, 0 |
 | A quota of a third | 2.5 s | 2, 32, 27, 6, 0, 0, 0, 0, 0, 0 |
 | Four busy loops | 2.2 s | 51, 60, 9, 4, 9, 8, 25, 30, 29, 2, 0 |
 | Not slowed, with five times the load | none | 27 to 57 |
@@ -68,6 +71,6 @@ of 1.13. At the transfer, the follower was 1.5 times as fast in 93 cases, twice 
 ## Limits
 
 - The speed ignores caches, memory bandwidth and another guest on the sibling hyperthread, as well as a process that is stopped and continued by signals.
-- An idle node cannot see its quota or a competitor, so the first transfer can be useless.
+- An idle node cannot see its quota or a competitor, so the first transfer can be useless. Loading the reserved nodes to measure them before `isolate` was not built.
 - If all replicas were slow in turn within ten minutes, the last one keeps leading until that time has passed.
 - A leader without a faster follower may still [recover late from an overload](../measurements/crowds.md#a-slowed-leader-still-recovers-late). That was not measured again.

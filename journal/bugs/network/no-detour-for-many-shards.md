@@ -1,4 +1,4 @@
-# A client that is cut off from over 16 leaders takes no detour
+# A client that was cut off from over 16 leaders took no detour
 
 **Found** in the documented limits of a1e7bf5d, by a model. It was reproduced with a client and scripted nodes, and not on real nodes.
 
@@ -7,7 +7,8 @@ gets a result. With 16 shards, all do.
 
 **Cause.** `DestinationTracker` takes over 16 unresponsive shards for overload, in which a detour would repeat calls and add load.
 
-**Still open.** No fix was attempted. The threshold comes from a [probe storm on 1,000 machines](../../measurements/scale-runs.md#1000-machines). A client would
-have to tell cut links from overload, and such a rule needs a run at that scale.
+**Fix.** The threshold comes from a [probe storm on 1,000 machines](../../measurements/scale-runs.md#1000-machines), so it stays for leaders that are only late.
+But a client now accepts an offer once its connection to the leader has failed, which takes up to 3 s. It must then repeat those calls anyway, so the detour
+adds none. Judging by the follower's round trip would be faster, but could misjudge an overload, and was not built. There was no run at that scale.
 
-**Test.** `ManyShardDetourTest.reachesSeventeenShardsThroughFollower`, which is expected to fail.
+**Test.** `ManyShardDetourTest`.

@@ -33,6 +33,11 @@ final class LeaderLoad {
         return getCompetingCallsPerSecond() > callsPerSecond;
     }
 
+    /** Returns whether this leader has lately had many calls, even if it has just paused. */
+    boolean isBusy() {
+        return callsPerSecond >= MIN_COMPETING_CALLS_PER_SECOND;
+    }
+
     /** Returns the call rate of the thread's other leaders, or 0 if it is too low to delay this replica. */
     long getCompetingCallsPerSecond() {
         long otherCallsPerSecond = thread.getCallsPerSecond() - callsPerSecond;

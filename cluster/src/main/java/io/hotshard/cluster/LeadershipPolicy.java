@@ -51,6 +51,7 @@ final class LeadershipPolicy {
     private long lastBatchCount;
     private long lastLoggedBytes;
     private long servingSinceNs;
+    private long successionEndNs;
 
     LeadershipPolicy(int shardId, ShardEngine engine, ResourceMonitor resources, LeaderLoad load) {
         this.shardId = shardId;
@@ -78,6 +79,7 @@ final class LeadershipPolicy {
         boolean startsServing = engine.isServing() && !wasServing;
         wasServing = engine.isServing();
         if (startsServing) {
+            successionEndNs = nowNs + MIN_LEADERSHIP_NS;
             servingSinceNs = nowNs;
             load.startMeasurement(engine.countReplies(), nowNs);
             nextCheckNs = nowNs + FIRST_CHECK_DELAY_NS;
@@ -96,7 +98,8 @@ final class LeadershipPolicy {
 
     private void checkLeadership(long nowNs) {
         boolean quiet = engine.getLoggedBatchCount() - lastBatchCount <= MAX_QUIET_BATCH_COUNT
-                && engine.getLoggedBytes() - lastLoggedBytes <= MAX_QUIET_BYTES;
+                && engine.getLoggedBytes() - lastLoggedBytes <= MAX_QUIET_BYTES
+                && !load.isBusy();
         lastLoggedBytes = engine.getLoggedBytes();
         lastBatchCount = engine.getLoggedBatchCount();
         boolean electable = !draining && !engine.isCatalogStale();
@@ -119,7 +122,9 @@ final class LeadershipPolicy {
             return;
         }
         long servingNs = nowNs - servingSinceNs;
-        if (!electable || (resources.isOwnDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
+        // Only a new leader leaves because it is warming up, or else the first warm node would get all shards.
+        boolean isColdSuccessor = warmingUp.getAsBoolean() && nowNs < successionEndNs;
+        if (!electable || isColdSuccessor || (resources.isOwnDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
         } else if (canMove(nowNs) && !moveToFasterNode(nowNs)) {
             moveToBetterNode(quiet, nowNs);

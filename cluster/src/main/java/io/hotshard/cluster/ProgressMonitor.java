@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.EngineStatistics;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.HashMap;
@@ -23,8 +24,17 @@ final class ProgressMonitor {
     private Map<Integer, Lag> lags = Map.of();
 
     private long sampleTimeNs;
+    private long lastReplyCount;
+    private boolean hadQueuedCalls;
+    /** The first sample since which calls have been queued, and none has been answered. */
+    private long executionTimeNs;
 
-    void addSample(ReplicaStatus status, long nowNs) {
+    void addSample(ReplicaStatus status, EngineStatistics statistics, long nowNs) {
+        if (!hadQueuedCalls || statistics.replyCount() != lastReplyCount) {
+            executionTimeNs = nowNs;
+        }
+        hadQueuedCalls = status.role() == ReplicaStatus.Role.LEADER && statistics.queuedCallCount() > 0;
+        lastReplyCount = statistics.replyCount();
         Map<Integer, Lag> newLags = new HashMap<>();
         if (status.role() == ReplicaStatus.Role.LEADER) {
             recordIndex(newLags, COMMIT_KEY, status.commitIndex(), status, nowNs);
@@ -34,6 +44,10 @@ final class ProgressMonitor {
         }
         lags = newLags;
         sampleTimeNs = nowNs;
+    }
+
+    boolean isExecutorStalled() {
+        return hadQueuedCalls && sampleTimeNs - executionTimeNs >= STALL_TIMEOUT_NS;
     }
 
     boolean isCommitStalled() {

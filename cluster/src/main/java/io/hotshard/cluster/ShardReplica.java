@@ -6,6 +6,7 @@ import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupService;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.feed.ChangeService;
+import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.LeaderAccess;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.context.ClientConnection;
@@ -471,6 +472,7 @@ public final class ShardReplica implements AutoCloseable {
 
     public ShardStatus getStatus() {
         ReplicaStatus replicaStatus = replica.getStatus();
+        EngineStatistics statistics = engine.getStatistics();
         return new ShardStatus(
                 context.shardId(),
                 context.nodeId(),
@@ -483,21 +485,22 @@ public final class ShardReplica implements AutoCloseable {
                 log.getBytesAfter(log.getStartPosition().index()),
                 disk.getAbandonedSuffixNames(),
                 replicaStatus,
-                engine.getStatistics(),
+                statistics,
                 engine.getRangeStatus(),
                 witnesses.getNodeIds(),
                 engine.getHistoryStatus(),
                 changes.getStatus(),
-                measureProgress(replicaStatus));
+                measureProgress(replicaStatus, statistics));
     }
 
-    private ProgressStatus measureProgress(ReplicaStatus replicaStatus) {
+    private ProgressStatus measureProgress(ReplicaStatus replicaStatus, EngineStatistics statistics) {
         long nowNs = clock.getMonotonicNs();
-        progress.addSample(replicaStatus, nowNs);
+        progress.addSample(replicaStatus, statistics, nowNs);
         return new ProgressStatus(
                 clock.getWallTimeMs(),
                 resources.isOwnDiskFull(),
                 progress.isCommitStalled(),
+                progress.isExecutorStalled(),
                 progress.listStalledNodeIds(),
                 engine.listUnresponsiveShardIds(nowNs - ProgressMonitor.STALL_TIMEOUT_NS));
     }

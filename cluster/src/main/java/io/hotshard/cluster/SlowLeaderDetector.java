@@ -53,7 +53,8 @@ final class SlowLeaderDetector {
             speedBeforeLeading = cpuSpeed.getAsInt();
         }
         fasterSinceNsByNodeId = updateStartTimes(fasterSinceNsByNodeId, slowLeaderPercent, nowNs);
-        muchFasterSinceNsByNodeId = updateStartTimes(muchFasterSinceNsByNodeId, Math.max(slowLeaderPercent, LIGHT_LOAD_PERCENT), nowNs);
+        muchFasterSinceNsByNodeId =
+                updateStartTimes(muchFasterSinceNsByNodeId, Math.max(slowLeaderPercent, LIGHT_LOAD_PERCENT), nowNs);
     }
 
     private Map<Integer, Long> updateStartTimes(Map<Integer, Long> startNsByNodeId, int percent, long nowNs) {
@@ -68,7 +69,8 @@ final class SlowLeaderDetector {
 
     private boolean isConfirmedFaster(FollowerStatus follower, boolean needsCpu, long nowNs) {
         if (!needsCpu) {
-            return nowNs - muchFasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs) >= LIGHT_LOAD_CONFIRMATION_NS;
+            return nowNs - muchFasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs)
+                    >= LIGHT_LOAD_CONFIRMATION_NS;
         }
         return nowNs - fasterSinceNsByNodeId.getOrDefault(follower.nodeId(), nowNs)
                 >= (isFaster(follower.cpuSpeed(), cpuSpeed.getAsInt(), 100) ? SHORT_CONFIRMATION_NS : CONFIRMATION_NS);

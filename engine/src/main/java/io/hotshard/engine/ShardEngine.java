@@ -106,8 +106,8 @@ public final class ShardEngine implements StateMachine {
 
     /** Includes the calls that wait in clients. */
     public int getQueuedCallCount() {
- return queue.getBacklogCallCount();
- }
+        return queue.getBacklogCallCount();
+    }
 
     public long getLoggedBytes() {
         return pipelineStatistics.getBatchBytes();

@@ -150,8 +150,8 @@ final class ForcedElectionTest {
             ClusterStatus status = survey.status();
             new ForcedElection(status.shards().getFirst(), survey).checkObstacles();
 
-            NodeSummary olderNode =
-                    new NodeSummary(2, "", "", false, false, false, null, "runs an older release", false, List.of());
+            NodeSummary olderNode = new NodeSummary(
+                    2, "", "", false, false, false, false, null, "runs an older release", false, List.of());
             ClusterStatus mixedStatus = new ClusterStatus(
                     status.verdict(),
                     Stream.concat(status.nodes().stream().limit(2), Stream.of(olderNode))

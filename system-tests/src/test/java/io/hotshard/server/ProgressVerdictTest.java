@@ -51,6 +51,21 @@ final class ProgressVerdictTest {
     }
 
     @Test
+    void reportsShardWhoseExecutorIsStalled() throws IOException {
+        cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of()).startAllNodes();
+        cluster.admin.stallExecutor(0, 0, TIMEOUT);
+        try (HotshardClient client = cluster.connectClient()) {
+            ClusterStatus status = cluster.waitForStatus(candidate -> {
+                var _ = client.callAsync(Functions.DEPOSIT_FUNDS, new DepositRequest(1, 1));
+                return candidate.verdict().problems().toString().contains("executes none of its");
+            });
+            assertEquals(Health.UNAVAILABLE, status.verdict().health());
+            cluster.admin.stallExecutor(0, 0, Duration.ZERO);
+        }
+        cluster.admin.waitUntilHealthy(TIMEOUT);
+    }
+
+    @Test
     void reportsShardsThatCannotReachEachOther() throws IOException {
         cluster = new TestCluster(directory, 2, 1, Transport.LOOPBACK, Map.of(), null).startAllNodes();
         cluster.fundWallets();

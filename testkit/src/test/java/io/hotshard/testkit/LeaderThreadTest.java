@@ -107,6 +107,33 @@ final class LeaderThreadTest {
         assertFalse(getLeaderNodeIds().subList(0, 3).contains(0), "leaderNodeIds=" + getLeaderNodeIds());
     }
 
+    @Test
+    void returnsNoHotShardToPreferredLeaderDuringShortStall() {
+        SimulatedNode preferredNode = scenario.cluster.getNodes().get(1);
+        preferredNode.pauseProcess();
+        runDeposits(750, 0, 10, 0, 0);
+        long term = scenario.cluster.getShard(1).getTerm();
+
+        preferredNode.resumeProcess();
+        scenario.cluster.getShard(1).findLeader().deliverInput(replica -> replica.stallExecutor(700));
+        runDeposits(1_000, 0, 10, 0, 0);
+
+        assertEquals(term, scenario.cluster.getShard(1).getTerm());
+    }
+
+    @Test
+    void leavesSuccessorThatIsWarmingUp() {
+        SimulatedShard shard = scenario.cluster.getShard(1);
+        scenario.cluster.getNodes().get(1).crashProcess(false);
+        scenario.cluster.getEvents().runUntil(() -> shard.findLeader() != null, 1_000, () -> "no leader was elected");
+        ReplicaHost successor = shard.findLeader();
+
+        successor.deliverInput(replica -> replica.watchWarmUp(() -> true));
+        scenario.cluster.runFor(100);
+
+        assertNotEquals(successor.getNode(), shard.findLeader().getNode());
+    }
+
     private void runDeposits(int durationMs, int... callsPerMsByShardId) {
         List<Supplier<CallOutcome<Balance>>> calls = new ArrayList<>();
         scenario.runOpenLoop(durationMs, _ -> {

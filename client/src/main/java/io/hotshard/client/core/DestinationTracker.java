@@ -185,7 +185,7 @@ final class DestinationTracker {
             }
             case OFFER -> {
                 if (relay == null
-                        && !isClientOverloaded
+                        && (!isClientOverloaded || isLeaderUnreachable())
                         && nowNs - leaderSilenceStartNs >= computeDetourDelayNs(notice, nowNs)
                         && !isLeaderSending(nowNs)) {
                     relay = node;
@@ -260,6 +260,16 @@ final class DestinationTracker {
     private static long computeDetourDelayNs(RelayFrame offer, long nowNs) {
         long roundTripNs = ProbeTiming.computeRoundTripNs((int) offer.argument(), nowNs);
         return Math.max(DETOUR_DELAY_NS, DETOUR_DELAY_TO_ROUND_TRIP_RATIO * roundTripNs);
+    }
+
+    /**
+     * Many unresponsive shards suggest overload, which a detour would worsen by repeating calls. Once the leader's connection
+     * has failed, its calls must be repeated anyway.
+     */
+    private boolean isLeaderUnreachable() {
+        NodeConnection leader = leaderTracker.getLeader();
+        return (leader == null ? leaderTracker.getNodes() : List.of(leader))
+                .stream().anyMatch(node -> node.getLastFailure() != null);
     }
 
     /** A detour would share the slow link, and the abandoned replies would still precede its own. */

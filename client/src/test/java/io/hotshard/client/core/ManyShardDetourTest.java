@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A client has one call for each shard, and is cut off from node 0, which leads them all. Node 1 offers to relay. */
 final class ManyShardDetourTest {
@@ -25,9 +23,6 @@ final class ManyShardDetourTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a client takes over 16 unresponsive shards for its own overload, and ignores all offers",
-            withExceptions = AssertionFailedError.class)
     void reachesSeventeenShardsThroughFollower() {
         assertEquals(17, countResults(17), "resultCount");
     }

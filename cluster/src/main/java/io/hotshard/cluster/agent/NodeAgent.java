@@ -220,6 +220,7 @@ public final class NodeAgent {
         if (nowMs >= nextBusyMeasurementMs) {
             nextBusyMeasurementMs = nowMs + options.getChildTimeoutMs();
             reports.addBusyPercent(host.measureBusyPercent());
+            reports.addCpuSpeed(host.getCpuSpeed());
             fileTasks.measureUsableBytes(reports::addUsableDiskBytes);
         }
         boolean operationInProgress = false;

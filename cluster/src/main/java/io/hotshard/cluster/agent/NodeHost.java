@@ -32,4 +32,7 @@ public interface NodeHost {
 
     /** Returns the utilization of the node's processors since the previous call. */
     int measureBusyPercent();
+
+    /** Returns the speed by which the controller compares this node with others, or 0. */
+    int getCpuSpeed();
 }

@@ -37,6 +37,7 @@ final class ReportBuilder {
     private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
     private NodeReport report;
     private int busyPercent;
+    private int cpuSpeed;
     private long directoryRestartId;
     /** Until the first measurement, the disk must not count as full. */
     private long usableDiskBytes = Long.MAX_VALUE;
@@ -44,11 +45,15 @@ final class ReportBuilder {
     ReportBuilder(int nodeId, long incarnation, ControlOptions options) {
         this.options = options;
         report = new NodeReport(
-                nodeId, incarnation, 0, options.rowMemoryBytes(), usableDiskBytes, 0, List.of(), List.of());
+                nodeId, incarnation, 0, options.rowMemoryBytes(), usableDiskBytes, 0, 0, List.of(), List.of());
     }
 
     void addBusyPercent(int measuredPercent) {
         busyPercent = (int) suppressNoise(busyPercent, measuredPercent, MIN_BUSY_PERCENT_CHANGE);
+    }
+
+    void addCpuSpeed(int measuredSpeed) {
+        cpuSpeed = (int) suppressNoise(cpuSpeed, measuredSpeed, 0);
     }
 
     void addUsableDiskBytes(long measuredBytes) {
@@ -108,6 +113,7 @@ final class ReportBuilder {
         List<LeaderReport> leaders =
                 samplesByShardId.values().stream().map(Sample::report).toList();
         if (busyPercent != report.busyPercent()
+                || cpuSpeed != report.cpuSpeed()
                 || usableDiskBytes != report.usableDiskBytes()
                 || !shardIds.equals(report.shardIds())
                 || !leaders.equals(report.leaders())) {
@@ -118,6 +124,7 @@ final class ReportBuilder {
                     report.rowMemoryBytes(),
                     usableDiskBytes,
                     busyPercent,
+                    cpuSpeed,
                     shardIds,
                     leaders);
         }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,6 +24,9 @@ final class NodeSelector {
 
     /** The disk space for a replica, relative to its rows: its checkpoint, the next one, and its log and results. */
     private static final double DISK_BYTES_PER_ROW_BYTE = 2.5;
+
+    /** Nodes within a fifth of the highest CPU speed count as equally fast. */
+    private static final int SPEED_RANK_COUNT = 5;
 
     private final ClusterView view;
     private final ClusterState state;
@@ -184,6 +188,12 @@ final class NodeSelector {
 
     /** Among equal nodes, this spares the relays of sales, and gives the first replica the zone with the fewest sales' leaders. */
     private Comparator<NodeRecord> orderByActivity() {
+        int maxSpeed = state.getNodes().stream()
+                .map(node -> view.findReport(node.nodeId()))
+                .filter(Objects::nonNull)
+                .mapToInt(NodeReport::cpuSpeed)
+                .max()
+                .orElse(0);
         Directory directory = state.getDirectory();
         Set<Integer> relayNodeIds = directory.getSaleShardIds().stream()
                 .flatMap(shardId -> directory.getRelayNodeIds(shardId).stream())
@@ -195,11 +205,17 @@ final class NodeSelector {
                         .map(shard -> shard.getDataNodeIds().getFirst())
                         .toList());
         return Comparator.<NodeRecord, Boolean>comparing(node -> !node.reserved())
+                .thenComparingInt(
+                        node -> computeSpeedRank(view.getReport(node.nodeId()).cpuSpeed(), maxSpeed))
                 .thenComparingLong(node -> callsPerSecond[node.nodeId()])
                 .thenComparingInt(node -> leaderCounts[node.nodeId()])
                 .thenComparing(orderByReplicaCount())
                 .thenComparing(node -> relayNodeIds.contains(node.nodeId()))
                 .thenComparingInt(node -> leaders.getNodeCount(node.zone()));
+    }
+
+    private static int computeSpeedRank(int speed, int maxSpeed) {
+        return speed <= 0 ? 0 : (int) (SPEED_RANK_COUNT * (1 - (double) speed / maxSpeed));
     }
 
     private void addShard(ShardRecord shard) {

@@ -243,6 +243,11 @@ public final class NodeRuntime implements NodeHost {
     }
 
     @Override
+    public int getCpuSpeed() {
+        return options.slowLeaderPercent() == 0 ? 0 : platform.getCpuSpeed();
+    }
+
+    @Override
     public int measureBusyPercent() {
         return platform.measureBusyPercent();
     }

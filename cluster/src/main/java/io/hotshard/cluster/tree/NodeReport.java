@@ -9,6 +9,7 @@ import java.util.List;
  * @param sequence grows with each change, so that no report equals an earlier one
  * @param usableDiskBytes the free space beyond minUsableDiskBytes
  * @param busyPercent the approximate utilization of the node's processors
+ * @param cpuSpeed their approximate speed, or 0 if it is unknown
  * @param shardIds the shards of which the node has a replica
  */
 public record NodeReport(
@@ -18,5 +19,6 @@ public record NodeReport(
         long rowMemoryBytes,
         long usableDiskBytes,
         int busyPercent,
+        int cpuSpeed,
         List<Integer> shardIds,
         List<LeaderReport> leaders) {}

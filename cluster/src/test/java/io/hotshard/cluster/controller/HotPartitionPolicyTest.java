@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,20 @@ final class HotPartitionPolicyTest {
                         .getDirectory()
                         .getRelayNodeIds(getOwner(model, partition).shardId()))
                 .toList();
+    }
+
+    @Test
+    void isolatesOntoFastestReservedNodes() {
+        PolicyModel model = createCluster(6);
+        model.hotPartition = null;
+        model.cpuSpeeds.putAll(Map.of(GENERAL_NODE_COUNT, 1_500, GENERAL_NODE_COUNT + 1, 2_300));
+        model.runFor(1);
+
+        model.applyCommand(new Command.Isolate(SALE_PARTITION));
+        model.runFor(20);
+
+        List<Integer> nodeIds = getOwner(model, SALE_PARTITION).getDataNodeIds();
+        assertTrue(nodeIds.stream().allMatch(nodeId -> nodeId >= GENERAL_NODE_COUNT + 2), "nodeIds=" + nodeIds);
     }
 
     private static PolicyModel createCluster(int reservedNodeCount) {

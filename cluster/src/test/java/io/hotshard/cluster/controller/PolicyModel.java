@@ -29,6 +29,7 @@ final class PolicyModel {
 
     final Set<Integer> deadNodeIds = new HashSet<>();
     final Map<Integer, Integer> busyPercents = new HashMap<>();
+    final Map<Integer, Integer> cpuSpeeds = new HashMap<>();
     final Map<Integer, Long> usableDiskBytesByNodeId = new HashMap<>();
     final Map<Integer, Long> rowBytesByShardId = new HashMap<>();
     final Map<Integer, Long> addedCallsByShardId = new HashMap<>();
@@ -116,6 +117,7 @@ final class PolicyModel {
                 NODE_MEMORY_BYTES,
                 usableDiskBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE),
                 busyPercents.getOrDefault(nodeId, 0),
+                cpuSpeeds.getOrDefault(nodeId, 3_000),
                 shards.stream().map(ShardRecord::shardId).toList(),
                 shards.stream()
                         .flatMap(shard -> createLeaderReport(shard, nodeId).stream())

@@ -81,7 +81,7 @@ final class ControlFuzzTest {
                         2,
                         3,
                         new Summary(List.of(CHILD_NODE_ID), 1, List.of("name")),
-                        List.of(new NodeReport(CHILD_NODE_ID, 2, 3, 4, 5, 6, List.of(1), List.of(leader)))),
+                        List.of(new NodeReport(CHILD_NODE_ID, 2, 3, 4, 5, 6, 3_000, List.of(1), List.of(leader)))),
                 new ControlMessage.Update(
                         new StateDelta(
                                 1,
@@ -190,6 +190,11 @@ final class ControlFuzzTest {
 
         @Override
         public void applySetting(SettingRecord setting, Runnable onApplied) {}
+
+        @Override
+        public int getCpuSpeed() {
+            return 0;
+        }
 
         @Override
         public int measureBusyPercent() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Combines the reports of a cluster's nodes. */
@@ -27,6 +28,7 @@ final class ClusterAssessment {
     private final ClusterState state;
     private final Map<Integer, NodeStatus> reportsByNodeId;
     private final Map<Integer, String> errorsByNodeId;
+    private final CpuAssessment cpus;
     private final SortedMap<Integer, ShardAssessment> shardsById = new TreeMap<>();
 
     /** Every node has either a report or an error. */
@@ -35,6 +37,9 @@ final class ClusterAssessment {
         this.state = state;
         this.reportsByNodeId = reportsByNodeId;
         this.errorsByNodeId = errorsByNodeId;
+        this.cpus = new CpuAssessment(reportsByNodeId.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, report -> report.getValue().cpu())));
         state.getShards()
                 .forEach(shard -> shardsById.put(shard.shardId(), new ShardAssessment(shard, reportsByNodeId)));
     }
@@ -57,7 +62,10 @@ final class ClusterAssessment {
                     .toList();
         }
         ZoneAssessment zones = new ZoneAssessment(state);
-        shardSummaries = shardSummaries.stream().map(zones::addProblem).toList();
+        shardSummaries = shardSummaries.stream()
+                .map(zones::addProblem)
+                .map(this::addCpuProblem)
+                .toList();
         List<String> quarantines = reportsByNodeId.values().stream()
                 .flatMap(report -> report.quarantines().stream())
                 .distinct()
@@ -87,6 +95,12 @@ final class ClusterAssessment {
                 describeOperations(),
                 hotPartitions,
                 quarantines);
+    }
+
+    private ShardSummary addCpuProblem(ShardSummary summary) {
+        return getShard(summary.shardId()).listHotPartitions().findAny().isPresent()
+                ? cpus.addProblem(summary)
+                : summary;
     }
 
     private boolean hasCurrentState(ShardStatus leader) {
@@ -144,6 +158,7 @@ final class ClusterAssessment {
                 node.reserved(),
                 error == null,
                 report != null && report.warmingUp(),
+                cpus.isSlow(node.nodeId()),
                 report == null ? null : report.applicationVersion(),
                 error,
                 dependentShardIds.isEmpty(),

@@ -64,6 +64,7 @@ public record ClusterStatus(
      * One node.
      *
      * @param warmingUp whether the JIT is still compiling the request path, so that the node would be a slow leader
+     * @param slowCpu whether the node has at most half of the nodes' median CPU speed
      * @param applicationVersion 0 until the first deploy; null if the node gave no report
      * @param error why the node gave no report, or null
      * @param restartSafe whether every shard of the node has a majority of replicas on other nodes that are verified and
@@ -77,6 +78,7 @@ public record ClusterStatus(
             boolean reserved,
             boolean reachable,
             boolean warmingUp,
+            boolean slowCpu,
             @Nullable Long applicationVersion,
             @Nullable String error,
             boolean restartSafe,

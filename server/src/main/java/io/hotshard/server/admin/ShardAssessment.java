@@ -247,6 +247,11 @@ final class ShardAssessment {
         }
         if (status.progress().commitStalled()) {
             summary = summary.withProblem(Health.UNAVAILABLE, "commits nothing; check the disks of its nodes");
+        } else if (status.progress().executorStalled()) {
+            summary = summary.withProblem(
+                    Health.UNAVAILABLE,
+                    "executes none of its " + status.engine().queuedCallCount()
+                            + " queued calls; if this lasts, restart node " + status.nodeId());
         }
         Optional<String> conflict = describeConflict();
         return conflict.isPresent() ? summary.withProblem(Health.DEGRADED, conflict.get()) : summary;

@@ -128,7 +128,8 @@ public final class StatusReport {
             return NODE_ROW.formatted(node.nodeId(), node.address(), "unreachable", "-", "- (" + node.error() + ")");
         }
         String restart = formatRestart(node.dependentShardIds());
-        String state = node.warmingUp() ? "warming up" : node.reserved() ? "up, reserved" : "up";
+        String state =
+                node.warmingUp() ? "warming up" : node.slowCpu() ? "slow CPU" : node.reserved() ? "up, reserved" : "up";
         return NODE_ROW.formatted(node.nodeId(), node.address(), state, node.applicationVersion(), restart);
     }
 

@@ -87,6 +87,7 @@ final class Surveyor {
                             false,
                             false,
                             false,
+                            false,
                             null,
                             errors.getOrDefault(node.id(), e.getMessage()),
                             false,
