@@ -85,6 +85,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
 - [Independent fault tests of deploys and upgrades](measurements/deploy-and-upgrade-faults.md)
 - [An independent check of witnesses, client positions and ID epochs](measurements/disaster-check.md)
+- [Undoing the executor's regressions](measurements/executor-regressions.md)
 - [Overload, and a failover with a backlog](measurements/failover.md)
 - [The first runs on 240 to 1,000 machines](measurements/first-large-runs.md)
 - [The cost of a function](measurements/function-cost.md)

@@ -31,6 +31,8 @@ rejection's instructions, but loading the other core's objects costs 7 to 9%. Th
 With one limit for all frames, a long queue spent it on its tail, and the executor decoded the head itself: 8% of its time.
 With half of a doubled limit kept for the frames being served, that is 4%.
 
+The thread now passes only [arguments and hashes](executor-regressions.md#the-decoder-thread).
+
 ## Other work on the shard thread
 
 Each gain is the share that left the profile. All are below the noise of whole runs.

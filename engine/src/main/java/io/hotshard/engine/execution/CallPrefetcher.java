@@ -93,7 +93,11 @@ final class CallPrefetcher {
 
     private void queuePrefetches(ClientCall call) {
         if (!call.function.isReadOnly()) {
-            results.queuePrefetch(call.requestHash, call.requestIdHigh);
+            if (call.hasWaited()) {
+                results.queueInsertionPrefetch(call.requestHash);
+            } else {
+                results.queuePrefetch(call.requestHash, call.requestIdHigh);
+            }
         }
         if (call.hintedTableId != FunctionCall.NO_TABLE) {
             rows.queuePrefetch(call.partitionHash, call.hintedTableId, call.hintedFirstKey, call.hintedSecondKey);

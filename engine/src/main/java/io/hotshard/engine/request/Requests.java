@@ -26,7 +26,6 @@ import io.hotshard.protocol.HomeRedirect.Target;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
-import io.hotshard.protocol.legacy.LegacyFingerprints;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -380,9 +379,7 @@ public final class Requests {
 
     private boolean matchesStoredHeader(ClientCall call) {
         if (!call.isLegacyLookup()) {
-            return storedHeader.hasFingerprint(call.fingerprint)
-                    || storedHeader.hasFingerprint(call.getConstructedFingerprint())
-                    || (storedHeader.mayBeLegacy() && matchesLegacyFingerprint(call));
+            return storedHeader.matchesArguments(call);
         }
         for (ByteReader fingerprints = call.wrapArguments(new ByteReader());
                 fingerprints.getRemainingBytes() >= Long.BYTES; ) {
@@ -391,13 +388,6 @@ public final class Requests {
             }
         }
         return false;
-    }
-
-    private boolean matchesLegacyFingerprint(ClientCall call) {
-        return storedHeader.hasFingerprint(
-                        LegacyFingerprints.computeFingerprint(call.getFunctionId(), call.copyArguments()))
-                || (call.constructedArguments != null
-                        && storedHeader.hasFingerprint(call.constructedArguments.legacyFingerprint()));
     }
 
     /** Returns true if no other partition can have a legacy result of call. Otherwise it waits, or has been answered. */

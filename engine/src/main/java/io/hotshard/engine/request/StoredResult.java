@@ -2,7 +2,9 @@ package io.hotshard.engine.request;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.Fingerprints;
+import io.hotshard.protocol.legacy.LegacyFingerprints;
 import java.util.OptionalInt;
 
 /**
@@ -14,7 +16,7 @@ import java.util.OptionalInt;
  *
  * The first fingerprint is of the arguments as they were sent, and the second of those that the constructor made of them.
  * functionId is present if a home record points to the result. No reply starts with a tag. Layouts 1 to 3 wrote no tags,
- * and layouts 1 and 2 only the low 4 bytes of the fingerprint.
+ * and {@link LegacyFingerprints}.
  */
 final class StoredResult {
     private static final int CONSTRUCTED_TAG = 0x40;
@@ -62,6 +64,17 @@ final class StoredResult {
     boolean hasFingerprint(long fingerprint) {
         return ((fingerprint ^ sentFingerprint) & fingerprintMask) == 0
                 || ((fingerprint ^ constructedFingerprint) & fingerprintMask) == 0;
+    }
+
+    /** A result does not say which kind of fingerprint it has. The legacy kind is slower, and so is computed last. */
+    boolean matchesArguments(ClientCall call) {
+        if (hasFingerprint(call.fingerprint) || hasFingerprint(call.getConstructedFingerprint())) {
+            return true;
+        }
+        return mayBeLegacy()
+                && (hasFingerprint(LegacyFingerprints.computeFingerprint(call.getFunctionId(), call.copyArguments()))
+                        || (call.constructedArguments != null
+                                && hasFingerprint(call.constructedArguments.legacyFingerprint())));
     }
 
     boolean mayBeLegacy() {

@@ -44,6 +44,11 @@ public interface ResultStore {
     /** Announces a {@link #find} or an {@link #add}. A prefetch affects only speed. */
     void queuePrefetch(long keyHash, long requestIdHigh);
 
+    /** Announces an {@link #add} without a search. No sealed results have the highest timestamp, so none is loaded. */
+    default void queueInsertionPrefetch(long keyHash) {
+        queuePrefetch(keyHash, Long.MAX_VALUE);
+    }
+
     /** Loads the index slots of the queued requests into the processor's cache, with their cache misses overlapped. */
     void runPrefetches();
 
