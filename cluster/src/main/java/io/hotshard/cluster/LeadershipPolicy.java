@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands leadership away before a shutdown, from a full disk, from an outdated application, from a slow CPU or from a
+ * Hands leadership away before a shutdown, from a full disk or an avoided zone, from an outdated application, from a slow CPU or from a
  * thread that a hot shard needs, and back to the preferred replica in a quiet period.
  */
 final class LeadershipPolicy {
@@ -43,6 +43,7 @@ final class LeadershipPolicy {
     private int preferredNodeId;
     private long reorderDeadlineNs = Long.MIN_VALUE;
     private BooleanSupplier warmingUp = () -> false;
+    private BooleanSupplier isZoneAvoided = () -> false;
     private SlowLeaderDetector speeds = new SlowLeaderDetector(() -> 0, 0);
     private boolean draining;
     private boolean wasServing;
@@ -68,6 +69,10 @@ final class LeadershipPolicy {
 
     void watchCpuSpeed(IntSupplier cpuSpeed, int slowLeaderPercent) {
         speeds = new SlowLeaderDetector(cpuSpeed, slowLeaderPercent);
+    }
+
+    void watchZoneAvoidance(BooleanSupplier isZoneAvoided) {
+        this.isZoneAvoided = isZoneAvoided;
     }
 
     void startDraining() {
@@ -105,7 +110,8 @@ final class LeadershipPolicy {
         boolean electable = !draining && !engine.isCatalogStale();
         replica.setElectable(electable);
         // No leader transfers to a last resort, so leadership does not circulate among full disks.
-        replica.setLastResort(resources.isOwnDiskFull() || warmingUp.getAsBoolean());
+        boolean unsuitable = resources.isOwnDiskFull() || isZoneAvoided.getAsBoolean();
+        replica.setLastResort(unsuitable || warmingUp.getAsBoolean());
         if (engine.isServing()) {
             load.updateRate(engine.countReplies(), nowNs);
         } else {
@@ -124,7 +130,7 @@ final class LeadershipPolicy {
         long servingNs = nowNs - servingSinceNs;
         // Only a new leader leaves because it is warming up, or else the first warm node would get all shards.
         boolean isColdSuccessor = warmingUp.getAsBoolean() && nowNs < successionEndNs;
-        if (!electable || isColdSuccessor || (resources.isOwnDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
+        if (!electable || isColdSuccessor || (unsuitable && servingNs >= MIN_LEADERSHIP_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
         } else if (canMove(nowNs) && !moveToFasterNode(nowNs)) {
             moveToBetterNode(quiet, nowNs);

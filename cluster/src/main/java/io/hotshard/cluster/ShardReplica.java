@@ -394,6 +394,11 @@ public final class ShardReplica implements AutoCloseable {
         leadership.watchWarmUp(warmingUp);
     }
 
+    /** Hands leadership to other replicas, if any can take it, for as long as isZoneAvoided returns true. */
+    public void watchZoneAvoidance(BooleanSupplier isZoneAvoided) {
+        leadership.watchZoneAvoidance(isZoneAvoided);
+    }
+
     /** Hands leadership to a follower whose node is slowLeaderPercent faster than cpuSpeed, unless either is 0. */
     public void watchCpuSpeed(IntSupplier cpuSpeed, int slowLeaderPercent) {
         leadership.watchCpuSpeed(cpuSpeed, slowLeaderPercent);

@@ -20,6 +20,12 @@ final class PaidOrderGaps {
         lastPaidNsByShardId.put(walletShardId, endNs);
     }
 
+    /** Excludes a pause of the load. The next gaps start with their purchases. */
+    void forgetLastOrders() {
+        lastPaidNs = 0;
+        lastPaidNsByShardId.clear();
+    }
+
     /** Returns the longest of the gaps that have ended since the previous call. */
     Maximums takeMaximums() {
         Maximums maximums = new Maximums(eventGapNs / EventQueue.MS, walletShardGapNs / EventQueue.MS);

@@ -3,9 +3,13 @@ package io.hotshard.testkit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,7 +20,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class ZoneLossTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 39);
+    /** Otherwise the load pauses while the controller works, which makes the test several times faster. */
+    private static final boolean HAS_CONTINUOUS_LOAD = System.getProperty("simulation.nodeCount") != null;
+
     private static final int MAX_GAP_MS = 1_500;
+    private static final long ORDINARY_EVENT_ID = 100;
     private static final int MAX_LATENCY_MS = 500;
 
     enum Step {
@@ -24,8 +32,9 @@ final class ZoneLossTest {
         STEADY(1),
         ZONE_LOST(2),
         ZONE_STAYS_LOST(2),
+        SURVIVORS_RESTART(2),
         ZONE_RETURNS(2),
-        ZONE_HAS_RETURNED(1);
+        REPLICAS_ARE_SPREAD(1);
 
         final int secondCount;
 
@@ -68,7 +77,7 @@ final class ZoneLossTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"STEADY", "ZONE_STAYS_LOST", "ZONE_RETURNS", "ZONE_HAS_RETURNED"})
+    @EnumSource(names = {"STEADY", "ZONE_STAYS_LOST", "ZONE_RETURNS", "REPLICAS_ARE_SPREAD"})
     void answersAllCallsPromptly(Step step) {
         ScaleReport report = REPORTS.get(step);
         for (CallRecorder calls : List.of(report.purchases(), report.background())) {
@@ -88,8 +97,53 @@ final class ZoneLossTest {
                         .toList();
                 lostNodes.forEach(node -> node.crashProcess(true));
             }
-            case ZONE_RETURNS -> lostNodes.forEach(SimulatedNode::startProcess);
+            case SURVIVORS_RESTART -> {
+                waitUntilAllShards(
+                        "arbiters", (_, shard) -> hasNoLostNode(shard.replicas().listVoterNodeIds()));
+                for (SimulatedNode node : List.of(
+                        SCENARIO.getLeaderNode(ScaleScenario.SALE_EVENT_ID),
+                        SCENARIO.getLeaderNode(ORDINARY_EVENT_ID))) {
+                    node.crashProcess(false);
+                    node.startProcess();
+                }
+            }
+            case ZONE_RETURNS -> {
+                waitUntilAllShards("repairs", (_, shard) -> shard.isGeneral() || hasNoLostNode(shard.getDataNodeIds()));
+                lostNodes.forEach(SimulatedNode::startProcess);
+            }
+            case REPLICAS_ARE_SPREAD ->
+                waitUntilAllShards(
+                        "spreading",
+                        (state, shard) -> shard.replicas().arbiterNodeIds().isEmpty()
+                                && new ZoneSpread(state, shard.getDataNodeIds())
+                                        .findCriticalZone()
+                                        .isEmpty());
             default -> {}
+        }
+    }
+
+    private static boolean hasNoLostNode(List<Integer> nodeIds) {
+        return lostNodes.stream().noneMatch(node -> nodeIds.contains(node.getNodeId()));
+    }
+
+    private static void waitUntilAllShards(String activity, BiPredicate<ClusterState, ShardRecord> condition) {
+        for (int second = 0; ; second++) {
+            ClusterState state = SCENARIO.control.getState();
+            List<ShardRecord> pendingShards = state.getShards().stream()
+                    .filter(shard -> !shard.replicas().isStable() || !condition.test(state, shard))
+                    .toList();
+            if (pendingShards.isEmpty()) {
+                return;
+            }
+            assertTrue(second < ControlledCluster.TIMEOUT_MS / 1_000, () -> activity + " left " + pendingShards);
+            if (HAS_CONTINUOUS_LOAD) {
+                System.out.printf(
+                        "  %-12s%5d  %s%n",
+                        activity, pendingShards.size(), SCENARIO.runLoad(1, 1).formatRow());
+            } else {
+                SCENARIO.control.cluster.runFor(1_000);
+                SCENARIO.gaps.forgetLastOrders();
+            }
         }
     }
 }

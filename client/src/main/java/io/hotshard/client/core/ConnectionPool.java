@@ -153,6 +153,12 @@ final class ConnectionPool {
         return relay;
     }
 
+    boolean canRelay(int shardId, NodeConnection node) {
+        Directory current = Objects.requireNonNull(directory);
+        return current.canRelay(node.getNodeId())
+                || current.getRelayNodeIds(shardId).contains(node.getNodeId());
+    }
+
     void recordRelayFailure(NodeConnection relay) {
         relayRanking.recordFailure(Objects.requireNonNull(directory).getZones().getZone(relay.getNodeId()));
     }

@@ -86,11 +86,16 @@ final class DestinationTracker {
         nodes.addAll(replicas);
     }
 
-    /** Keeps the known leader if the replicas are unchanged. */
+    /** Keeps the known leader if the replicas are unchanged. Leaves a relay that the directory now excludes. */
     void updateReplicas(List<NodeConnection> replicas, long nowNs) {
         if (!leaderTracker.getNodes().equals(replicas)) {
             leaderTracker = new LeaderTracker<>(shardId, replicas, nowNs);
             nodes.addAll(replicas);
+        }
+        if (relay != null && nextDetourProbeNs == NO_DETOUR && !pool.canRelay(shardId, relay)) {
+            relay = null;
+            restartWait(nowNs);
+            startSelection(nowNs);
         }
     }
 

@@ -85,6 +85,21 @@ class ExpectedCrowdTest {
     }
 
     @Test
+    void leavesRelayThatTheDirectoryExcludes() {
+        prepareClient("zone1");
+        FakeCluster.FakeConnection relay = sendCall();
+        relay.sendToClient(new Directory(
+                        2,
+                        FakeCluster.ADDRESSES,
+                        List.of(List.of(LEADER_NODE_ID)),
+                        RangeMap.divideEqually(1),
+                        new RelayCandidates(List.of(2), List.of(LEADER_NODE_ID), List.of(0)))
+                .encodeFrame());
+        cluster.advanceMs(10);
+        assertNotEquals(relay.nodeId, sendCall().nodeId);
+    }
+
+    @Test
     void sendsBulkCallToLeader() {
         prepareClient();
         assertNotEquals(LEADER_NODE_ID, sendCall().nodeId);

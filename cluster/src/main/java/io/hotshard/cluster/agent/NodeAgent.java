@@ -221,6 +221,8 @@ public final class NodeAgent {
             nextBusyMeasurementMs = nowMs + options.getChildTimeoutMs();
             reports.addBusyPercent(host.measureBusyPercent());
             reports.addCpuSpeed(host.getCpuSpeed());
+            reports.setRetransmissions(host.getRetransmissionRates()
+                    .sampleRates(state.getDirectory().getZones()));
             fileTasks.measureUsableBytes(reports::addUsableDiskBytes);
         }
         boolean operationInProgress = false;

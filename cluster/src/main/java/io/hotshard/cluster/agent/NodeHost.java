@@ -35,4 +35,6 @@ public interface NodeHost {
 
     /** Returns the speed by which the controller compares this node with others, or 0. */
     int getCpuSpeed();
+
+    RetransmissionRates getRetransmissionRates();
 }

@@ -38,6 +38,7 @@ final class ReportBuilder {
     private NodeReport report;
     private int busyPercent;
     private int cpuSpeed;
+    private List<NodeReport.Retransmissions> retransmissions = List.of();
     private long directoryRestartId;
     /** Until the first measurement, the disk must not count as full. */
     private long usableDiskBytes = Long.MAX_VALUE;
@@ -45,7 +46,16 @@ final class ReportBuilder {
     ReportBuilder(int nodeId, long incarnation, ControlOptions options) {
         this.options = options;
         report = new NodeReport(
-                nodeId, incarnation, 0, options.rowMemoryBytes(), usableDiskBytes, 0, 0, List.of(), List.of());
+                nodeId,
+                incarnation,
+                0,
+                options.rowMemoryBytes(),
+                usableDiskBytes,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     void addBusyPercent(int measuredPercent) {
@@ -54,6 +64,10 @@ final class ReportBuilder {
 
     void addCpuSpeed(int measuredSpeed) {
         cpuSpeed = (int) suppressNoise(cpuSpeed, measuredSpeed, 0);
+    }
+
+    void setRetransmissions(List<NodeReport.Retransmissions> value) {
+        retransmissions = value;
     }
 
     void addUsableDiskBytes(long measuredBytes) {
@@ -116,7 +130,8 @@ final class ReportBuilder {
                 || cpuSpeed != report.cpuSpeed()
                 || usableDiskBytes != report.usableDiskBytes()
                 || !shardIds.equals(report.shardIds())
-                || !leaders.equals(report.leaders())) {
+                || !leaders.equals(report.leaders())
+                || !retransmissions.equals(report.retransmissions())) {
             report = new NodeReport(
                     report.nodeId(),
                     report.incarnation(),
@@ -126,7 +141,8 @@ final class ReportBuilder {
                     busyPercent,
                     cpuSpeed,
                     shardIds,
-                    leaders);
+                    leaders,
+                    retransmissions);
         }
         return report;
     }

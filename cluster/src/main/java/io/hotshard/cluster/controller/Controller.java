@@ -115,6 +115,7 @@ public final class Controller {
                 new DeploymentPolicy(),
                 new MoveCancellationPolicy(),
                 new RepairPolicy(),
+                new ZoneAvoidancePolicy(),
                 new SpareShardPolicy(),
                 new HotPartitionPolicy(),
                 new IsolationPolicy(),

@@ -245,12 +245,14 @@ public final class ClusterState {
 
     /** A shard's relays are consecutive candidates, so the order spreads them over the zones. */
     private RelayCandidates createRelayCandidates(NodeZones zones) {
+        String avoidedZone = AvoidedZone.getZone(this);
+        Predicate<NodeRecord> canRelay = node -> node.isActive() && !node.zone().equals(avoidedZone);
         Set<Integer> occupiedNodeIds = collectNodeIds(shard -> !shard.isSpare());
         List<Integer> announcedShardIds = listShardIds(ShardRecord::isIsolatedByOperator);
         return new RelayCandidates(
                 zones.interleaveZones(listNodeIds(
-                        node -> node.isActive() && node.reserved() && !occupiedNodeIds.contains(node.nodeId()))),
-                zones.interleaveZones(listNodeIds(NodeRecord::acceptsGeneralShards)),
+                        node -> canRelay.test(node) && node.reserved() && !occupiedNodeIds.contains(node.nodeId()))),
+                zones.interleaveZones(listNodeIds(canRelay.and(NodeRecord::acceptsGeneralShards))),
                 announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds,
                 listNodeIds(NodeRecord::isActive).size());
     }

@@ -3,6 +3,7 @@ package io.hotshard.cluster.node;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.RelayedConnection;
+import io.hotshard.cluster.agent.RetransmissionRates;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
@@ -31,6 +32,7 @@ public final class FrameDispatcher implements PeerNetwork {
     private final FrameRouter router;
     private final Supplier<Catalog> catalog;
     private final RelayRouter relay;
+    private final RetransmissionRates retransmissionRates = new RetransmissionRates();
 
     private volatile byte[] directoryFrame = {};
 
@@ -57,6 +59,10 @@ public final class FrameDispatcher implements PeerNetwork {
 
     public RelayRouter getRelay() {
         return relay;
+    }
+
+    public RetransmissionRates getRetransmissionRates() {
+        return retransmissionRates;
     }
 
     public DroppedFrames getDroppedFrames() {

@@ -8,7 +8,9 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeAgent;
 import io.hotshard.cluster.agent.NodeHost;
 import io.hotshard.cluster.agent.ReplicaFactory;
+import io.hotshard.cluster.agent.RetransmissionRates;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.AvoidedZone;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.SettingRecord;
@@ -81,6 +83,7 @@ public final class NodeRuntime implements NodeHost {
                 platform.getClock(),
                 relayRandom);
         dispatcher.updateDirectory(state.getDirectory());
+        listenersBySettingName.put(AvoidedZone.SETTING_NAME, (_, onApplied) -> onApplied.run());
     }
 
     public MemoryBudget getMemoryBudget() {
@@ -248,6 +251,11 @@ public final class NodeRuntime implements NodeHost {
     }
 
     @Override
+    public RetransmissionRates getRetransmissionRates() {
+        return dispatcher.getRetransmissionRates();
+    }
+
+    @Override
     public int measureBusyPercent() {
         return platform.measureBusyPercent();
     }
@@ -272,6 +280,7 @@ public final class NodeRuntime implements NodeHost {
         if (shardId != DirectoryShard.SHARD_ID) {
             replica.joinMemoryBudget(rowBudget);
         }
+        replica.watchZoneAvoidance(() -> AvoidedZone.containsNode(state, options.nodeId()));
         replica.watchCpuSpeed(platform::getCpuSpeed, options.slowLeaderPercent());
         return replica;
     }

@@ -21,4 +21,15 @@ public record NodeReport(
         int busyPercent,
         int cpuSpeed,
         List<Integer> shardIds,
-        List<LeaderReport> leaders) {}
+        List<LeaderReport> leaders,
+        List<Retransmissions> retransmissions) {
+    /** The packets that TCP repeats for every 1,000 writes to the nodes of zone. A zone with hardly any is left out. */
+    public record Retransmissions(String zone, int permille) {}
+
+    public int getRetransmissionPermille(String zone) {
+        return retransmissions.stream()
+                .filter(rate -> rate.zone().equals(zone))
+                .mapToInt(Retransmissions::permille)
+                .sum();
+    }
+}

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class PolicyModel {
     final Map<Integer, Long> rowBytesByShardId = new HashMap<>();
     final Map<Integer, Long> addedCallsByShardId = new HashMap<>();
     long backgroundCallsPerSecond;
+    ToIntBiFunction<NodeRecord, String> retransmissionPermille = (_, _) -> 0;
 
     @Nullable
     String hotPartition;
@@ -121,6 +123,13 @@ final class PolicyModel {
                 shards.stream().map(ShardRecord::shardId).toList(),
                 shards.stream()
                         .flatMap(shard -> createLeaderReport(shard, nodeId).stream())
+                        .toList(),
+                state.getNodes().stream()
+                        .map(NodeRecord::zone)
+                        .distinct()
+                        .map(zone -> new NodeReport.Retransmissions(
+                                zone, retransmissionPermille.applyAsInt(state.getNode(nodeId), zone)))
+                        .filter(rate -> rate.permille() > 0)
                         .toList());
     }
 

@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.directory.AvoidedZone;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.ZoneSpread;
+import io.hotshard.protocol.NodeZones;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ZonePolicyTest {
@@ -99,6 +103,51 @@ final class ZonePolicyTest {
                     .zone());
         }
         assertEquals(Set.of("a", "b", "c"), leaderZones);
+    }
+
+    @ParameterizedTest(name = "sentPermille={0} receivedPermille={1}")
+    @CsvSource({"10,10", "10,0", "0,10", "50,50"})
+    void avoidsZoneThatLosesPacketsUntilFiveMinutesAfterItsLastLoss(int sentPermille, int receivedPermille) {
+        PolicyModel model = createModel("abc".repeat(5), "");
+        for (int round = 0; round < 3; round++) {
+            model.retransmissionPermille =
+                    (node, zone) -> node.zone().equals("c") ? sentPermille : zone.equals("c") ? receivedPermille : 0;
+            model.runFor(1);
+            model.retransmissionPermille = (_, _) -> 0;
+            model.runFor(280);
+            assertEquals("c", AvoidedZone.getZone(model.state));
+        }
+        assertEquals(1, model.state.findSetting(AvoidedZone.SETTING_NAME).version());
+        assertEquals(0, new ZoneSpread(model.state, model.state.getDirectory().getRelayNodeIds(0)).getNodeCount("c"));
+        model.runFor(30);
+        assertEquals(NodeZones.UNNAMED, AvoidedZone.getZone(model.state));
+    }
+
+    @Test
+    void avoidsNoZoneForLossEverywhereOnOnePathOrAtOneNode() {
+        PolicyModel model = createModel("abc".repeat(5), "");
+        model.retransmissionPermille = (node, _) -> node.zone().equals("c") ? 30 : 20;
+        model.runFor(10);
+        model.retransmissionPermille = (node, zone) -> node.zone().equals("c") && zone.equals("a") ? 50 : 0;
+        model.runFor(10);
+        model.retransmissionPermille = (node, _) -> node.nodeId() == 0 ? 500 : 0;
+        model.runFor(10);
+        assertEquals(ClusterState.INITIAL_VERSION, model.state.getVersion());
+    }
+
+    @Test
+    void avoidsZoneFromItsSecondOutageUntilAnotherZoneFails() {
+        PolicyModel model = createModel("abc".repeat(2), "");
+        for (String expectedZone : List.of(NodeZones.UNNAMED, "c")) {
+            model.deadNodeIds.addAll(List.of(2, 5));
+            model.runFor(5);
+            model.deadNodeIds.clear();
+            model.runFor(60);
+            assertEquals(expectedZone, AvoidedZone.getZone(model.state));
+        }
+        model.deadNodeIds.addAll(List.of(0, 3));
+        model.runFor(5);
+        assertEquals(NodeZones.UNNAMED, AvoidedZone.getZone(model.state));
     }
 
     private static void assertSpreadAndSettled(PolicyModel model) {

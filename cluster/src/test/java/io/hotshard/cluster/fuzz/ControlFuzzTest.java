@@ -14,6 +14,7 @@ import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeAgent;
 import io.hotshard.cluster.agent.NodeHost;
+import io.hotshard.cluster.agent.RetransmissionRates;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
@@ -81,7 +82,17 @@ final class ControlFuzzTest {
                         2,
                         3,
                         new Summary(List.of(CHILD_NODE_ID), 1, List.of("name")),
-                        List.of(new NodeReport(CHILD_NODE_ID, 2, 3, 4, 5, 6, 3_000, List.of(1), List.of(leader)))),
+                        List.of(new NodeReport(
+                                CHILD_NODE_ID,
+                                2,
+                                3,
+                                4,
+                                5,
+                                6,
+                                3_000,
+                                List.of(1),
+                                List.of(leader),
+                                List.of(new NodeReport.Retransmissions("a", 7))))),
                 new ControlMessage.Update(
                         new StateDelta(
                                 1,
@@ -194,6 +205,11 @@ final class ControlFuzzTest {
         @Override
         public int getCpuSpeed() {
             return 0;
+        }
+
+        @Override
+        public RetransmissionRates getRetransmissionRates() {
+            return new RetransmissionRates();
         }
 
         @Override

@@ -2,10 +2,12 @@ package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.directory.AvoidedZone;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.NodeZones;
 import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
@@ -175,6 +177,11 @@ final class ClusterAssessment {
 
     private List<String> describeOperations() {
         List<String> operations = new ArrayList<>();
+        String avoidedZone = AvoidedZone.getZone(state);
+        if (!avoidedZone.equals(NodeZones.UNNAMED)) {
+            operations.add("keeping leaders and relays out of zone " + avoidedZone
+                    + ", which has lost packets or failed repeatedly");
+        }
         Deployment deployment = Deployment.findInState(state);
         if (deployment != null && deployment.getPhase() != Deployment.Phase.RUNNING) {
             operations.add("deploying version " + deployment.staged().version());

@@ -1,7 +1,10 @@
 package io.hotshard.server.node;
 
+import io.hotshard.cluster.directory.AvoidedZone;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.NodeZones;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,15 +17,18 @@ final class DirectoryPublisher {
     private final Set<Connection> subscribers = ConcurrentHashMap.newKeySet();
     private final FrameDispatcher dispatcher;
     private List<Integer> servingNodeIds;
+    private String avoidedZone = NodeZones.UNNAMED;
 
     DirectoryPublisher(FrameDispatcher dispatcher, Directory directory) {
         this.dispatcher = dispatcher;
         this.servingNodeIds = directory.getServingNodeIds();
     }
 
-    /** The dispatcher must have directory already. */
-    void publishDirectory(Directory directory) {
-        if (!servingNodeIds.equals(directory.getServingNodeIds())) {
+    /** The dispatcher must have the directory of state already. */
+    void publishDirectory(ClusterState state) {
+        Directory directory = state.getDirectory();
+        if (!servingNodeIds.equals(directory.getServingNodeIds()) || !avoidedZone.equals(AvoidedZone.getZone(state))) {
+            avoidedZone = AvoidedZone.getZone(state);
             servingNodeIds = directory.getServingNodeIds();
             subscribers.forEach(connection -> connection.sendFrame(dispatcher.getDirectoryFrame()));
         }

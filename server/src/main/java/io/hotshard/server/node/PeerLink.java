@@ -234,6 +234,10 @@ final class PeerLink {
                 .getChannel()
                 .pipeline()
                 .replace(FrameHandler.class, null, new PeerHandler(connection, this, dispatcher));
+        connection
+                .getChannel()
+                .pipeline()
+                .addFirst(new RetransmissionMeter(peerNodeId, dispatcher.getRetransmissionRates()));
         Sockets.configurePeerConnection(connection.getChannel());
         dialBackoff.resetDelay();
         if (!loggedFailure.isEmpty()) {

@@ -184,7 +184,7 @@ final class ServerPlatform implements NodePlatform {
     @Override
     public void applyState(ClusterState state) {
         peers.applyState(state);
-        directoryPublisher.publishDirectory(state.getDirectory());
+        directoryPublisher.publishDirectory(state);
     }
 
     @Override

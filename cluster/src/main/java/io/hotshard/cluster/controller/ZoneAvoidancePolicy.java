@@ -1,0 +1,135 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.AvoidedZone;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
+import io.hotshard.cluster.tree.NodeReport;
+import io.hotshard.protocol.NodeZones;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Selects the {@link AvoidedZone}: one that loses packets, or has failed repeatedly. A zone is judged only in comparison
+ * with two others, so a fault of the whole network changes nothing. See journal/design/degraded-zones.md.
+ */
+final class ZoneAvoidancePolicy implements Policy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ZoneAvoidancePolicy.class);
+
+    /** For the sum of both directions between two zones. */
+    private static final int MIN_RETRANSMISSION_PERMILLE = 6;
+
+    /** A zone's best path must be this many times worse than every path between other zones. */
+    private static final int MIN_RETRANSMISSION_RATIO = 3;
+
+    /** In repair delays: how long a zone stays avoided after its last fault. */
+    private static final int AVOIDANCE_DELAY_FACTOR = 15;
+
+    /** In repair delays: two outages within this time count as repeated. */
+    private static final int OUTAGE_RETENTION_FACTOR = 30;
+
+    private final Set<String> downZones = new HashSet<>();
+    private final Map<String, Long> returnTimesMsByZone = new HashMap<>();
+    private final Stopwatches<String> faultlessTimes = new Stopwatches<>();
+
+    @Override
+    public void planChanges(ClusterView view, Plan plan) {
+        SortedMap<String, List<NodeRecord>> nodesByZone = plan.getState().getNodes().stream()
+                .filter(node -> node.isActive() && !node.getNamedZone().equals(NodeZones.UNNAMED))
+                .collect(Collectors.groupingBy(NodeRecord::zone, TreeMap::new, Collectors.toList()));
+        SortedMap<String, String> faultsByZone = new TreeMap<>();
+        nodesByZone.forEach((zone, nodes) -> {
+            if (observeOutage(view, zone, nodes)) {
+                faultsByZone.put(zone, "has failed repeatedly");
+            }
+        });
+        findLossyZone(view, nodesByZone).ifPresent(zone -> faultsByZone.put(zone, "loses packets"));
+
+        String avoidedZone = AvoidedZone.getZone(plan.getState());
+        if (avoidedZone.equals(NodeZones.UNNAMED)) {
+            faultlessTimes.removeKeys(_ -> true);
+            faultsByZone.keySet().stream()
+                    .filter(zone -> canAvoidZone(zone, nodesByZone.keySet()))
+                    .findFirst()
+                    .ifPresent(zone -> {
+                        LOGGER.warn("Moving leaders and relays out of zone={}, which {}", zone, faultsByZone.get(zone));
+                        plan.putSetting(AvoidedZone.SETTING_NAME, zone.getBytes(StandardCharsets.UTF_8));
+                    });
+            return;
+        }
+        boolean faultless = !faultsByZone.containsKey(avoidedZone) && !downZones.contains(avoidedZone);
+        if (faultlessTimes.observeCondition(avoidedZone, faultless, view.getTimeMs())
+                        >= AVOIDANCE_DELAY_FACTOR * view.getOptions().repairDelayMs()
+                || !canAvoidZone(avoidedZone, nodesByZone.keySet())) {
+            plan.putSetting(AvoidedZone.SETTING_NAME, new byte[0]);
+        }
+    }
+
+    private boolean canAvoidZone(String zone, Set<String> zones) {
+        return zones.stream()
+                        .filter(other -> !other.equals(zone) && !downZones.contains(other))
+                        .count()
+                >= ZoneSpread.MIN_ZONE_COUNT - 1;
+    }
+
+    /** Returns whether zone is down again, soon after it has returned. */
+    private boolean observeOutage(ClusterView view, String zone, List<NodeRecord> nodes) {
+        if (nodes.stream()
+                .anyMatch(node -> view.getUnresponsiveDurationMs(node.nodeId())
+                        < view.getOptions().pollIntervalMs())) {
+            if (downZones.remove(zone)) {
+                returnTimesMsByZone.put(zone, view.getTimeMs());
+            }
+            return false;
+        }
+        downZones.add(zone);
+        Long returnTimeMs = returnTimesMsByZone.get(zone);
+        return returnTimeMs != null
+                && view.getTimeMs() - returnTimeMs
+                        < OUTAGE_RETENTION_FACTOR * view.getOptions().repairDelayMs();
+    }
+
+    private static Optional<String> findLossyZone(ClusterView view, SortedMap<String, List<NodeRecord>> nodesByZone) {
+        Map<Set<String>, Integer> permillesByPath = new HashMap<>();
+        nodesByZone.forEach((zone, nodes) -> {
+            List<NodeReport> reports = nodes.stream()
+                    .flatMap(node -> Stream.ofNullable(view.findReport(node.nodeId())))
+                    .toList();
+            reports.stream()
+                    .flatMap(report -> report.retransmissions().stream())
+                    .map(NodeReport.Retransmissions::zone)
+                    .distinct()
+                    .filter(other -> !other.equals(zone))
+                    .forEach(other -> permillesByPath.merge(
+                            Set.of(zone, other), computeMedianPermille(reports, other), Integer::sum));
+        });
+        return nodesByZone.keySet().stream()
+                .filter(zone -> {
+                    int minPermille = permillesByPath.entrySet().stream()
+                            .filter(path -> !path.getKey().contains(zone))
+                            .mapToInt(path -> MIN_RETRANSMISSION_RATIO * path.getValue())
+                            .reduce(MIN_RETRANSMISSION_PERMILLE, Math::max);
+                    return nodesByZone.keySet().stream()
+                            .allMatch(other -> other.equals(zone)
+                                    || permillesByPath.getOrDefault(Set.of(zone, other), 0) >= minPermille);
+                })
+                .findFirst();
+    }
+
+    private static int computeMedianPermille(List<NodeReport> reports, String zone) {
+        return reports.stream()
+                .mapToInt(report -> report.getRetransmissionPermille(zone))
+                .sorted()
+                .toArray()[reports.size() / 2];
+    }
+}
