@@ -285,8 +285,8 @@ final class Leader {
         }
     }
 
-    void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        executor.decodeAhead(connection, frame, arrivalNs);
+    void decodeAhead(ClientConnection connection, CallFrame frame) {
+        executor.decodeAhead(connection, frame);
     }
 
     void startExport(ClientConnection connection, ExportFrame frame) {

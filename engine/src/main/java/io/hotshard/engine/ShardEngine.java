@@ -135,7 +135,7 @@ public final class ShardEngine implements StateMachine {
         long nowNs = context.clock().getMonotonicNs();
         queue.offerFrame(connection, calls, nowNs);
         if (leader != null) {
-            leader.decodeAhead(connection, calls, nowNs);
+            leader.decodeAhead(connection, calls);
         }
     }
 

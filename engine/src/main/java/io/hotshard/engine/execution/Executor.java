@@ -176,7 +176,7 @@ public final class Executor {
     }
 
     /** Announces a frame whose calls will be passed to {@link #decodeCall}, unless they are refused. */
-    public void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
+    public void decodeAhead(ClientConnection connection, CallFrame frame) {
         intake.decodeAhead(connection, frame);
     }
 
