@@ -88,6 +88,9 @@ final class DeployRemnantTest {
         String stagedDigest = stageFunction("third");
         Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
         ApplicationFiles files = new ApplicationFiles(partDirectory);
+        // Until the node has stored the deployment, only the upload's time protects the jar.
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> Files.readString(partDirectory.resolve("state")))
+                .contains(stagedDigest));
 
         expireUploads(partDirectory);
         restartNode();
