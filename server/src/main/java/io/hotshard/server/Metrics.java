@@ -275,7 +275,7 @@ final class Metrics {
         snapshots.metricSnapshot(GaugeSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
-                .dataPoint(createGaugePoint(Labels.EMPTY, value))
+                .dataPoint(createGaugePoint(Labels.EMPTY, (double) value))
                 .build());
     }
 

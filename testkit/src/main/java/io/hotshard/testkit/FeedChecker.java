@@ -112,7 +112,7 @@ final class FeedChecker {
         try {
             consumer.storePage();
         } catch (HotshardException e) {
-            events.trace("a consumer fails with {}: {}", e.getErrorCode(), e.getMessage());
+            events.trace("a consumer fails with {}: {}", e.getErrorCode(), e);
             if (e.getErrorCode() != ErrorCode.CURSOR_EXPIRED
                     && !(allowsLostHistory && e.getErrorCode() == ErrorCode.HISTORY_LOST)) {
                 throw new AssertionError("the change feed has failed with " + e.getErrorCode(), e);

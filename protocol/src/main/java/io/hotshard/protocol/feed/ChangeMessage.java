@@ -37,6 +37,8 @@ public sealed interface ChangeMessage {
             implements ChangeMessage {}
 
     /**
+     * The changes that answer a request.
+     *
      * @param ranges replace those of the request
      * @param hasMore whether the replica has left entries or rows for the next request
      * @param changes the output of a {@link ChangeWriter}

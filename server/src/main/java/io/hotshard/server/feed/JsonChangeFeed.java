@@ -77,8 +77,8 @@ public final class JsonChangeFeed implements AutoCloseable {
     /** An older version would omit the fields that minVersion has appended. */
     private void switchVersion(long minVersion, ChangeJsonWriter output) throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + VERSION_TIMEOUT.toNanos();
-        Declarations declarations;
-        while ((declarations = source.fetchDeclarations(minVersion)).version() < minVersion) {
+        Declarations declarations = source.fetchDeclarations(minVersion);
+        while (declarations.version() < minVersion) {
             if (System.nanoTime() > deadlineNs) {
                 throw new HotshardException(
                         ErrorCode.UNAVAILABLE,
@@ -86,6 +86,7 @@ public final class JsonChangeFeed implements AutoCloseable {
                         "the next change needs version=" + minVersion + " of the application, which has not arrived");
             }
             Thread.sleep(VERSION_POLL_INTERVAL);
+            declarations = source.fetchDeclarations(minVersion);
         }
         version = declarations.version();
         declarations.catalog().getTables().forEach(output::setTable);

@@ -34,7 +34,9 @@ final class BodyStream extends OutputStream {
                 OutputStream body = new BufferedOutputStream(new BodyStream(context), CHUNK_BYTES);
                 producer.writeBody(body);
                 body.flush();
-                context.executor().execute(() -> lastChunkWriter.apply(LastHttpContent.EMPTY_LAST_CONTENT));
+                context.executor().execute(() -> {
+                    var _ = lastChunkWriter.apply(LastHttpContent.EMPTY_LAST_CONTENT);
+                });
             } catch (IOException | InterruptedException _) {
                 context.close();
             } catch (RuntimeException e) {
