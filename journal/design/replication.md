@@ -44,6 +44,8 @@ Take the first violation in time. It is a commit of entry X in term T with quoru
 
 Nothing here says when a process stops, so delayed frames need no case of their own. Nor do former voter sets: the entry that left a set S is a commit by a quorum of S, and a stale candidate of S lacks it. In terms of membership, a registration is a joint change from the old process to the new one, in which neither counts. Several can be in flight, since each only removes a process until it commits.
 
+The argument concerns positions, and needs neither that a voter stores the batches nor that the candidate votes. [arbiters.md](arbiters.md#why-this-is-safe) extends it to voters without data.
+
 The details that "linked" relies on:
 - A vote's identity is taken when the logs are compared, not when the fsync completes.
 - A higher term is saved only before a vote or an entry of that term. That spares a voter one of two fsyncs during failover, and forgetting a term in which nothing was promised is harmless.

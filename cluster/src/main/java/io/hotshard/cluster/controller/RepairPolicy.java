@@ -89,7 +89,9 @@ final class RepairPolicy implements Policy {
 
     /** Leaving nodes do not count, and neither do those whose replicas have all been rebuilt, however many there are. */
     private static boolean isOutage(ClusterView view, ClusterState state) {
+        // Dedicated shards are rebuilt during an outage, which would lower the unresponsive share of all hosts.
         List<Integer> hostNodeIds = state.getShards().stream()
+                .filter(shard -> !shard.dedicated())
                 .flatMap(shard -> shard.getDataNodeIds().stream())
                 .distinct()
                 .toList();

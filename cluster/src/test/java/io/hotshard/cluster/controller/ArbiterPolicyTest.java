@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.Collections;
@@ -88,6 +89,30 @@ class ArbiterPolicyTest {
         assertEquals(
                 List.of(),
                 model.state.getShard(DirectoryShard.SHARD_ID).replicas().listArbiterHostIds());
+    }
+
+    @Test
+    void rebuildsNoGeneralShardAfterTheIsolatedShardOfALostZone() {
+        PolicyModel model = new PolicyModel(
+                IntStream.range(0, 9)
+                        .mapToObj(nodeId -> new NodeRecord(
+                                nodeId,
+                                "m" + nodeId + ":1",
+                                "",
+                                "m" + nodeId,
+                                "z" + nodeId % 3,
+                                nodeId >= 6,
+                                NodeRecord.State.ACTIVE))
+                        .toList(),
+                6);
+        model.runFor(1);
+        model.applyCommand(new Command.Isolate("event:1"));
+        model.runFor(10);
+        model.deadNodeIds.addAll(FIRST_ZONE);
+        model.runFor(120);
+
+        assertEquals(List.of(), model.state.getShardsOnNode(6));
+        assertEquals(List.of(0), getReplicas(model).demotedNodeIds());
     }
 
     private static PolicyModel createZonedCluster() {

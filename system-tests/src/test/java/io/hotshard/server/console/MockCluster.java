@@ -168,7 +168,7 @@ final class MockCluster implements AutoCloseable {
                  "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
                  "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": %b, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
-                  "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
+                  "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": [], "dataNodeIds": %<s, "outgoingDataNodeIds": []}}}""".formatted(
                         shardId,
                         nodeId,
                         leading,
