@@ -103,6 +103,15 @@ configuration's data replicas are its voters.
 of every simulated replica. In 125 of the first 200 `list-append-control` seeds, an arbiter became a voter. A variant of `RandomizedFaultTest` exchanges
 voters and arbiters at random, with three and five replicas, and counts the copies of each commit.
 
+Nine real nodes in three zones ran on four cores, with 3,000 purchases and as many refunds a second, once. The audit passed.
+
+| Event | Calls without a timely result |
+|---|---|
+| A zone loses power, and stays down for 40 s | None. Six shards and the directory got arbiters, of at most 652 KiB each on disk. |
+| A general node restarts | About 35% of the purchases for 5 s, and none after 7 s |
+| A replica of the isolated shard restarts, after that shard's repair | None |
+| The zone returns | 1.2% of the purchases in 25 s |
+
 ## Changed tests
 | Test | Change |
 |---|---|

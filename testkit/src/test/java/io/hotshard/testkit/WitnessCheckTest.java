@@ -570,7 +570,8 @@ final class WitnessCheckTest {
     }
 
     private void restartAllNodesBut(List<Integer> deadNodeIds) {
-        test.cluster.getNodes().forEach(node -> node.crashProcess(true));
+        crashNodes(
+                test.cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList());
         test.cluster.getNodes().stream()
                 .filter(node -> !deadNodeIds.contains(node.getNodeId()))
                 .forEach(SimulatedNode::startProcess);
@@ -645,6 +646,8 @@ final class WitnessCheckTest {
 
     private void crashNodes(List<Integer> nodeIds) {
         nodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).crashProcess(true));
+        // A report that is in flight would otherwise reach the next process, and make it a continuous witness.
+        test.cluster.runFor(10);
     }
 
     private void startNodes(List<Integer> nodeIds) {
