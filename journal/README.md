@@ -24,6 +24,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Which process is a node](design/connection-identity.md)
 - [The control plane](design/control-plane.md)
 - [The simulator's CPU model](design/cpu-model.md)
+- [A zone that loses packets or fails repeatedly](design/degraded-zones.md)
 - [Deploying an application](design/deploy.md)
 - [Waiting for witnesses, and nodes that never return](design/destroyed-nodes.md)
 - [Early grants](design/early-grants.md)
@@ -76,6 +77,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Warming up a node](design/warm-up.md)
 - [The TypeScript client and the web console](design/web-clients.md)
 - [From a put to the stored row](design/write-path.md)
+- [Losing a zone during a sale](design/zones.md)
 
 ## Measurements
 
@@ -268,11 +270,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The application token could read and write the directory](bugs/operations/directory-access.md)
 - [Equally busy nodes reported unequal loads](bugs/operations/equal-nodes-report-unequal-loads.md)
 - [`export` wrote what an overridden accessor returns](bugs/operations/export-calls-accessors.md)
+- [A nearly full cluster could neither grow nor shrink](bugs/operations/full-cluster-cannot-be-resized.md)
 - [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
 - [Two failures in a row erased the hot partition](bugs/operations/hot-partition-forgotten.md)
 - [A hot partition showed no errors during an overload](bugs/operations/hot-partition-omits-refusals.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
+- [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
 - [A kill during the first start left a new shard unavailable](bugs/operations/killed-first-start.md)
 - [Names of an application collided with those of the metrics](bugs/operations/metric-name-collisions.md)
 - [No partition was hot while most of its calls were refused](bugs/operations/refused-partition-not-hot.md)

@@ -24,4 +24,7 @@ So the backup of nearly full nodes can fail to fit in an equal cluster, until `r
 `RestorePlacementTest.restoresBackupOfNearlyFullNodes` is expected to fail. No fix was attempted: a greedy placement by size can fail too, and
 repeating the old placement needs it in the manifest, which is a stored format.
 
+**Later.** `restore` now creates dedicated shards from the largest down, each on the emptiest nodes, listed isolations included
+(`IsolateOnNodes`). That test passes. A greedy placement can still miss one that fits.
+
 **Test.** `UnlistedIsolationRestoreTest`.

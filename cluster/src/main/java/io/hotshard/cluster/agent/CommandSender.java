@@ -20,10 +20,14 @@ import java.util.TreeMap;
 final class CommandSender {
     private static final int MAX_ATTEMPTS = 5;
 
+    /** Allows for an election and then the controller's wait for reports, within the timeout of the HTTP request. */
+    private static final int MAX_HELD_ATTEMPTS = 14;
+
     private static final class PendingCommand {
         final byte[] frame;
         final NodeAgent.CommandCallback callback;
         int attemptCount;
+        boolean heldByController;
         long nextAttemptMs;
 
         PendingCommand(byte[] frame, NodeAgent.CommandCallback callback) {
@@ -50,8 +54,11 @@ final class CommandSender {
     }
 
     void handleReply(CommandReply reply) {
-        PendingCommand command = commandsByRequestNumber.remove(reply.requestNumber());
-        if (command != null) {
+        PendingCommand command = commandsByRequestNumber.get(reply.requestNumber());
+        if (command != null && reply.refusal() == null && reply.version() == CommandReply.PENDING_VERSION) {
+            command.heldByController = true;
+        } else if (command != null) {
+            commandsByRequestNumber.remove(reply.requestNumber());
             command.callback.completeCommand(
                     reply.version(), reply.refusal() == null ? null : new InvalidArgumentException(reply.refusal()));
         }
@@ -66,11 +73,14 @@ final class CommandSender {
                 continue;
             }
             command.nextAttemptMs = nowMs + retryIntervalMs;
-            if (command.attemptCount++ < MAX_ATTEMPTS) {
+            if (command.attemptCount++ < (command.heldByController ? MAX_HELD_ATTEMPTS : MAX_ATTEMPTS)) {
                 nodeIds.forEach(nodeId -> network.sendFrame(nodeId, command.frame));
             } else {
                 commandsByRequestNumber.remove(requestNumber);
-                String message = "the directory shard on nodes " + nodeIds + " has no leader that answers";
+                String message = "the directory shard on nodes " + nodeIds
+                        + (command.heldByController
+                                ? " has received the command, but not decided it in time"
+                                : " has no leader that answers");
                 command.callback.completeCommand(
                         0, new HotshardException(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, message));
             }

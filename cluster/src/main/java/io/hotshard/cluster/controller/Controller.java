@@ -20,6 +20,7 @@ import io.hotshard.cluster.tree.Summary;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Terms;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -131,7 +132,11 @@ public final class Controller {
     public void handleCommand(int nodeId, CommandRequest request, long nowMs) {
         boolean repeated = pendingCommands.stream()
                 .anyMatch(pending -> pending.nodeId() == nodeId && pending.requestNumber() == request.requestNumber());
-        if (!repeated && pendingCommands.size() < MAX_PENDING_COMMANDS) {
+        if (repeated) {
+            network.sendFrame(
+                    nodeId,
+                    new CommandReply(request.requestNumber(), CommandReply.PENDING_VERSION, null).encodeFrame());
+        } else if (pendingCommands.size() < MAX_PENDING_COMMANDS) {
             pendingCommands.add(new PendingCommand(
                     nodeId,
                     request.requestNumber(),
@@ -227,7 +232,7 @@ public final class Controller {
         view.setRecovering(recoveryEpoch != storedRecoveryEpoch && !tryFinishRecovery(plan));
         long restartId = host.getDirectoryRestartId();
         view.setPossiblyRestored(restartId != storedRestartId && !tryFinishRestart(plan));
-        List<PendingCommand> acceptedCommands = applyNextCommand(plan);
+        List<PendingCommand> acceptedCommands = applyCommands(plan);
         policies.forEach(policy -> policy.planChanges(view, plan));
         boolean changed = plan.getState().getVersion() > state.getVersion();
         // Even a command that changes nothing is stored, which proves that the state it was checked against is current.
@@ -283,7 +288,21 @@ public final class Controller {
         }
     }
 
-    /** One command per version keeps a change within the size limit of a call. */
+    /**
+     * Stops after the first command that changes the state, which keeps a change within the size limit of a call. All
+     * nodes of a new cluster send the same command, and those repetitions must not delay others.
+     */
+    private List<PendingCommand> applyCommands(Plan plan) {
+        List<PendingCommand> acceptedCommands = new ArrayList<>();
+        ClusterState initialPlanState = plan.getState();
+        for (int count = pendingCommands.size();
+                count > 0 && count == pendingCommands.size() && plan.getState().equals(initialPlanState);
+                count--) {
+            acceptedCommands.addAll(applyNextCommand(plan));
+        }
+        return acceptedCommands;
+    }
+
     private List<PendingCommand> applyNextCommand(Plan plan) {
         // The end of a recovery is imminent if no node is unresponsive, so a command waits and is not refused.
         PendingCommand next = pendingCommands.peek();

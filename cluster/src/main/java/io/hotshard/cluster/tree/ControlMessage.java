@@ -51,7 +51,10 @@ public sealed interface ControlMessage {
 
     /** Unless refusal is set, the cluster state reflects the command from version on. */
     record CommandReply(
-            long requestNumber, long version, @Nullable String refusal) implements ControlMessage {}
+            long requestNumber, long version, @Nullable String refusal) implements ControlMessage {
+        /** Without a refusal, this version means that the controller holds the command and will reply again. */
+        public static final long PENDING_VERSION = 0;
+    }
 
     /**
      * Answers an Update that lacks records of the node's cached state. The receiver forwards it to the directory

@@ -1,0 +1,37 @@
+package io.hotshard.cluster.agent;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.Placement;
+import io.hotshard.cluster.ReplicaLayout;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.tree.ControlMessage.CommandReply;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CommandSenderTest {
+    @ParameterizedTest(name = "isHeld={0}")
+    @ValueSource(booleans = {true, false})
+    void waitsLongerOnlyForACommandThatTheControllerHolds(boolean isHeld) {
+        ClusterState state = Placement.createInitialState(
+                List.of(new NodeRecord(0, "a:1", "", "a", "a", false, NodeRecord.State.ACTIVE)),
+                1,
+                ReplicaLayout.createConsecutive(1, 1));
+        CommandSender sender = new CommandSender((_, _) -> true, ControlOptions.createDefault(1), 1);
+        List<Long> versions = new ArrayList<>();
+        sender.addCommand(new Command.Isolate("event:1"), (version, _) -> versions.add(version));
+        for (long nowMs = 0; nowMs <= 15_000; nowMs += 1_000) {
+            sender.sendDueCommands(state, nowMs);
+            if (isHeld && nowMs == 8_000) {
+                sender.handleReply(new CommandReply(1, CommandReply.PENDING_VERSION, null));
+            }
+        }
+        sender.handleReply(new CommandReply(1, 7, null));
+        assertEquals(List.of(isHeld ? 7L : 0L), versions);
+    }
+}
