@@ -9,4 +9,34 @@ One machine underprices packets and has no steal, so it cannot answer these.
 2. Do early grants gain over 15% in the paid p99 or in capacity?
 3. How much does `hotshard_cpu_speed` differ between machines and over time, and does the default threshold cause useless transfers?
 
-The smallest cluster that answers them has 30 ordinary servers with 120 shards, 18 reserved servers, and 8 generators.
+## Method
+
+40 ordinary two-core servers with 120 shards, 23 reserved ones, 8 generators, TLS, 320 hot clients and 16,000 background calls/s.
+Traffic crosses a tunnel on the servers' own cores, and processors differ up to twofold. All audits passed. Latencies are paid p50/p99 in ms.
+
+## Results
+
+An experimental build with 17 relays alternated its designs every 3 s on one leader, at 80,000 attempts/s.
+
+| Design | Latency | Leader's cores | Packets/s |
+|---|---|---|---|
+| Independent timers | 62/170 | 1.39 | 10,300 |
+| Links flush at commits | 45/91 | 1.34 | 7,460 |
+| The same with longer batches, which was kept | 54/100 | 1.07 | 4,220 |
+
+The next runs had 8 relays. Each ran once, on another leader, so they do not rank the builds. `63a52dd7` ran under a profiler, and lacks the longer batches.
+
+| Build | Attempts/s; seconds | Latency | Errors | One-second p99 after the first backlog |
+|---|---|---|---|---|
+| `b781a51f` | 80,000; 20 | 177/1,098 | 0 | 85 to 1,745 |
+| `63a52dd7` | 80,000; 20 | 46/1,147; the generators lagged by 10.1 | 24,555 | 64 to 124; the skeleton had 47 and 50 |
+| `b781a51f` | 120,000; 15 | 147/1,147 | 15,676 | 144 to 987 |
+| `63a52dd7` | 120,000; 15 | 204/1,425 | 30,427 | 104 to 132 |
+
+- **The start of a sale sets the p99.** All four runs built a backlog of over a second, which took 5 to 11 s to drain. C2 ran on the leader
+  meanwhile, so the warm-up may miss relayed paths. That is a guess.
+- Eight relays were near their limit, at 0.84 cores and 13,700 packets/s. Seventeen took 0.53 cores.
+- One hot leader's speed fell from 3,055 to 1,386 under load. It handed over 2.6 s after the start. An idle measurement does not predict steal.
+- Ordinary servers made 184 transfers in four minutes, so lightly loaded leaders got a higher threshold. That was not run here.
+- In one attempt a machine died just after the first start, and `isolate` wrongly reported that the directory had no leader.
+- Early grants were not compared.
