@@ -57,6 +57,19 @@ outlasted the 3 s periods, so that run ranks nothing.
 
 It predicted the ratios of packets, and got the order of the latencies wrong: where packets are free, the old timers are fast.
 
+## On one machine
+
+b781a51f and 066b82d6 alternated on a 32-core EPYC host. The second also has other changes to the executor and the disks. No gain is shown.
+
+| Measure | b781a51f | 066b82d6 |
+|---|---|---|
+| `churn` for 8 s, two audited runs: paid p50/p99 | 10.5/69; 9.4/24 | 11.8/32; 8.5/22 |
+| Their background p99 | 20; 17 | 18; 15 |
+| Over HTTP, one unaudited run: each second's paid p99 | 60, 32, 31, 26 | 179, 216, 33, 28 |
+| 2,000 unbatched clients at 640,000 attempts/s, likewise: thousands of decisions | 163, 186, 189, 166 | 134, 190, 203, 204 |
+
+Three loops on two cores had 7.7/18 in another sandbox. The two-loop run beside it lost 2 to 3 cores to steal, so that comparison is void.
+
 ## What failed
 
 - **The serial cycle** (added in be5f17d0, removed in db4a436a) closed the batch when its grants had executed, with no timer. The estimate
