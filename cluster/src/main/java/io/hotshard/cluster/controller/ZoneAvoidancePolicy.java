@@ -2,6 +2,7 @@ package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.AvoidedZone;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.protocol.NodeZones;
@@ -38,8 +39,11 @@ final class ZoneAvoidancePolicy implements Policy {
     /** In repair delays: two outages within this time count as repeated. */
     private static final int OUTAGE_RETENTION_FACTOR = 30;
 
+    private static final String DOWN_PREFIX = "down:";
+    private static final String RETURNED_PREFIX = "returned:";
+
     private final Set<String> downZones = new HashSet<>();
-    private final Map<String, Long> returnTimesMsByZone = new HashMap<>();
+    private final Stopwatches<String> returnTimes = new Stopwatches<>();
     private final Stopwatches<String> faultlessTimes = new Stopwatches<>();
 
     @Override
@@ -49,7 +53,7 @@ final class ZoneAvoidancePolicy implements Policy {
                 .collect(Collectors.groupingBy(NodeRecord::zone, TreeMap::new, Collectors.toList()));
         SortedMap<String, String> faultsByZone = new TreeMap<>();
         nodesByZone.forEach((zone, nodes) -> {
-            if (observeOutage(view, zone, nodes)) {
+            if (observeOutage(view, plan, zone, nodes)) {
                 faultsByZone.put(zone, "has failed repeatedly");
             }
         });
@@ -82,21 +86,35 @@ final class ZoneAvoidancePolicy implements Policy {
                 >= ZoneSpread.MIN_ZONE_COUNT - 1;
     }
 
-    /** Returns whether zone is down again, soon after it has returned. */
-    private boolean observeOutage(ClusterView view, String zone, List<NodeRecord> nodes) {
+    /**
+     * Returns whether zone is down again, soon after it has returned. The last outage is stored, because the controller
+     * itself moves when its zone fails and returns.
+     */
+    private boolean observeOutage(ClusterView view, Plan plan, String zone, List<NodeRecord> nodes) {
+        SettingRecord setting = plan.getState().findSetting(AvoidedZone.OUTAGE_SETTING_NAME);
+        String lastOutage = setting == null ? "" : new String(setting.value(), StandardCharsets.UTF_8);
+        boolean hasReturned = lastOutage.equals(RETURNED_PREFIX + zone);
+        long returnAgeMs = returnTimes.observeCondition(zone, hasReturned, view.getTimeMs());
         if (nodes.stream()
-                .anyMatch(node -> view.getUnresponsiveDurationMs(node.nodeId())
-                        < view.getOptions().pollIntervalMs())) {
-            if (downZones.remove(zone)) {
-                returnTimesMsByZone.put(zone, view.getTimeMs());
+                .allMatch(node -> view.getUnresponsiveDurationMs(node.nodeId())
+                        >= view.getOptions().pollIntervalMs())) {
+            // The restart of a zone's only node is no outage of a zone.
+            if (downZones.add(zone) && nodes.size() > 1) {
+                storeOutage(plan, DOWN_PREFIX + zone);
             }
-            return false;
+            return hasReturned;
         }
-        downZones.add(zone);
-        Long returnTimeMs = returnTimesMsByZone.get(zone);
-        return returnTimeMs != null
-                && view.getTimeMs() - returnTimeMs
-                        < OUTAGE_RETENTION_FACTOR * view.getOptions().repairDelayMs();
+        downZones.remove(zone);
+        if (lastOutage.equals(DOWN_PREFIX + zone) && nodes.stream().anyMatch(node -> view.isLive(node.nodeId()))) {
+            storeOutage(plan, RETURNED_PREFIX + zone);
+        } else if (returnAgeMs >= OUTAGE_RETENTION_FACTOR * view.getOptions().repairDelayMs()) {
+            storeOutage(plan, "");
+        }
+        return false;
+    }
+
+    private static void storeOutage(Plan plan, String outage) {
+        plan.putSetting(AvoidedZone.OUTAGE_SETTING_NAME, outage.getBytes(StandardCharsets.UTF_8));
     }
 
     private static Optional<String> findLossyZone(ClusterView view, SortedMap<String, List<NodeRecord>> nodesByZone) {

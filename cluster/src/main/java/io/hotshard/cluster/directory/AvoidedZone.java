@@ -7,6 +7,9 @@ import java.nio.charset.StandardCharsets;
 public final class AvoidedZone {
     public static final String SETTING_NAME = "avoided-zone";
 
+    /** The setting in which the controller records the last zone that has failed. */
+    public static final String OUTAGE_SETTING_NAME = "zone-outage";
+
     private AvoidedZone() {}
 
     /** Returns {@link NodeZones#UNNAMED} if no zone is avoided. */

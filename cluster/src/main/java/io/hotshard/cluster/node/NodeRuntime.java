@@ -83,7 +83,9 @@ public final class NodeRuntime implements NodeHost {
                 platform.getClock(),
                 relayRandom);
         dispatcher.updateDirectory(state.getDirectory());
-        listenersBySettingName.put(AvoidedZone.SETTING_NAME, (_, onApplied) -> onApplied.run());
+        for (String name : List.of(AvoidedZone.SETTING_NAME, AvoidedZone.OUTAGE_SETTING_NAME)) {
+            listenersBySettingName.put(name, (_, onApplied) -> onApplied.run());
+        }
     }
 
     public MemoryBudget getMemoryBudget() {
