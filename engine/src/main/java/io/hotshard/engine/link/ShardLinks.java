@@ -215,7 +215,7 @@ public final class ShardLinks {
 
     /**
      * Sends message after the open batch has committed. awaitedRowCount is the number of its rows for which calls wait. If
-     * that is 0, the message can share a later packet.
+     * that is 0, the message can share a later packet. Any but a {@link LazyMessage} is encoded at once.
      */
     public void sendAfterCommit(ShardLink link, LinkMessage message, int awaitedRowCount) {
         holdMessage(link, message, awaitedRowCount > 0 ? Urgency.AWAITED : Urgency.PACED);

@@ -104,15 +104,14 @@ final class GrantedRows {
         return rowCount > 0;
     }
 
-    /** Adds the rows of one share of the call. */
+    /** Adds the rows of one share of the call, which are consecutive and all granted. */
     void openRows(OptimisticGroup group, long rowMask) {
-        Grant grant = group.getGrant();
+        byte[] values = group.getGrant().values(); int valueIndex = group.getGrant().getValueIndex(Long.numberOfTrailingZeros(rowMask));
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             Row row = rows[rowCount++];
             row.group = group;
             row.rowIndex = Long.numberOfTrailingZeros(mask);
-            row.valueOffset = grant.getValueOffset(row.rowIndex);
-            row.valueLength = grant.getValueLength(row.rowIndex);
+            row.valueOffset = GrantedValues.getOffset(values, valueIndex); row.valueLength = GrantedValues.getLength(values, valueIndex++);
             row.isChanged = false;
             group.keys.readKey(row.rowIndex, row);
         }

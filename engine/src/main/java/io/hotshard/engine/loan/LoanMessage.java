@@ -104,7 +104,7 @@ public sealed interface LoanMessage extends LinkMessage {
             return GrantedValues.getLength(values, getValueIndex(rowIndex));
         }
 
-        private int getValueIndex(int rowIndex) {
+        int getValueIndex(int rowIndex) {
             return Long.bitCount(rowMask & ((1L << rowIndex) - 1));
         }
 
@@ -158,10 +158,10 @@ public sealed interface LoanMessage extends LinkMessage {
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeByte(RETURN);
-            writer.writeVarLong(entryNumber);
-            writer.writeVarLong(previousEntryNumber);
-            writer.writeSizedBytes(rows);
+            encodeFields(entryNumber, previousEntryNumber, rows, rows.length, writer); }
+
+static void encodeFields(long entryNumber, long previousEntryNumber, byte[] rows, int rowBytes, ByteWriter writer) {
+writer.writeByte(RETURN); writer.writeVarLong(entryNumber); writer.writeVarLong(previousEntryNumber); writer.writeSizedBytes(rows, 0, rowBytes);
         }
 
         private static Return decode(long entryNumber, ByteReader reader) {

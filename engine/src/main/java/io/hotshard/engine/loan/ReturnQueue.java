@@ -147,7 +147,7 @@ final class ReturnQueue {
         }
         long entryNumber = awaitsAcknowledgement() ? lastEntryNumber : Return.NO_ENTRY_NUMBER;
         links.sendAfterCommit(
-                link, createReturn(entryNumber, previousEntryNumber, returnedRows.toByteArray()), contendedRowCount);
+                link, writer -> Return.encodeFields(entryNumber, omitIfAcknowledged(previousEntryNumber), returnedRows.getArray(), returnedRows.getLength(), writer), contendedRowCount);
     }
 
     void acknowledgeEntries(long entryNumber) {
@@ -198,9 +198,9 @@ final class ReturnQueue {
     private Return createReturn(long entryNumber, long previousEntryNumber, byte[] rows) {
         return new Return(
                 entryNumber,
-                previousEntryNumber > acknowledgedEntryNumber ? previousEntryNumber : Return.NO_ENTRY_NUMBER,
-                rows);
-    }
+                omitIfAcknowledged(previousEntryNumber), rows); }
+
+private long omitIfAcknowledged(long entryNumber) { return entryNumber > acknowledgedEntryNumber ? entryNumber : Return.NO_ENTRY_NUMBER; }
 
     private void addEntry(Outbox.Row row, int contentBytes) {
         lastSlot = outbox.index.addEntry(firstSlot == NO_SLOT ? NO_SLOT : lastSlot, row, contentBytes);
