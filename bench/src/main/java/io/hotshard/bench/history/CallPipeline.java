@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes many calls in a closed loop, for loading and auditing, and retries those that are refused. */
 public final class CallPipeline {
-    private static final int MAX_OUTSTANDING_CALLS = 16_384;
+    private static final int DEFAULT_MAX_OUTSTANDING_CALLS = 16_384;
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
     private static final int MIN_RETRY_DELAY_MS = 50;
 
     private final HotshardClient client;
-    private final Semaphore permits = new Semaphore(MAX_OUTSTANDING_CALLS);
+    private final int maxOutstandingCalls; private final Semaphore permits;
     private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
 
-    public CallPipeline(HotshardClient client) {
+    public CallPipeline(HotshardClient client) { this(client, DEFAULT_MAX_OUTSTANDING_CALLS); }
+
+public CallPipeline(HotshardClient client, int maxOutstandingCalls) { this.maxOutstandingCalls = maxOutstandingCalls; this.permits = new Semaphore(maxOutstandingCalls);
         this.client = client;
     }
 
@@ -59,8 +61,8 @@ public final class CallPipeline {
     }
 
     public void waitUntilDrained() {
-        permits.acquireUninterruptibly(MAX_OUTSTANDING_CALLS);
-        permits.release(MAX_OUTSTANDING_CALLS);
+        permits.acquireUninterruptibly(maxOutstandingCalls);
+        permits.release(maxOutstandingCalls);
         throwFirstFailure();
     }
 

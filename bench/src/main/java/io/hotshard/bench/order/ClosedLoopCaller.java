@@ -18,7 +18,10 @@ import java.util.stream.Stream;
 final class ClosedLoopCaller implements BulkCaller, AutoCloseable {
     private record Sender(HotshardClient client, CallPipeline pipeline) {}
 
-    private static final ScopedValue<Sender> SENDER = ScopedValue.newInstance();
+    /** Enough for a million calls a second at a latency of 12 ms, and fewer than a leader lets wait for rows. */
+private static final int MAX_OUTSTANDING_CALLS = 12_000;
+
+private static final ScopedValue<Sender> SENDER = ScopedValue.newInstance();
 
     private final List<HotshardClient> clients;
 
@@ -54,7 +57,7 @@ final class ClosedLoopCaller implements BulkCaller, AutoCloseable {
 
     private void runShare(int threadIndex, int callCount, IntConsumer sender) {
         HotshardClient client = clients.get(threadIndex);
-        CallPipeline pipeline = new CallPipeline(client);
+        CallPipeline pipeline = new CallPipeline(client, Math.ceilDiv(MAX_OUTSTANDING_CALLS, clients.size()));
         ScopedValue.where(SENDER, new Sender(client, pipeline)).run(() -> {
             for (int index = threadIndex; index < callCount; index += clients.size()) {
                 sender.accept(index);
