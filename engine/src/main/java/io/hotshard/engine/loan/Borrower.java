@@ -201,7 +201,7 @@ final class Borrower {
 
     /** Ends the waits of optimistic groups that have lasted too long. */
     void expireGroups(long nowNs) {
-        predictedAcquires.expireGroups(nowNs, this::wakeCalls);
+        predictedAcquires.expireGroups(nowNs, group -> wakeCalls(group, nowNs));
         // The grants for which the holders wait may need their memory.
         heldGrants.expireGroups(memory.canAcceptGrant() ? nowNs : Long.MAX_VALUE, this::returnHeldRows);
     }
@@ -211,7 +211,7 @@ final class Borrower {
         long rowMask = 0;
         for (int index = 0; index < group.callCount; index++) {
             RowWaiter call = group.calls[index];
-            rowMask |= call.pendingGroupCount > 0 ? call.findRowMask(group) & group.presentRowMask : 0;
+            GroupShare share = call.pendingGroupCount > 0 ? call.findShare(group) : null; if (share != null) { rowMask |= share.groupRowMask & group.presentRowMask; group.detachShare(share); }
         }
         returnWriter.returnUnchangedRows(group.owner, group.loanId, rowMask);
         removeReturnedRows(group, rowMask);
@@ -399,11 +399,11 @@ final class Borrower {
 
     long prefetchGroup(ShardLink link, long acquireNumber) {
         RowGroup group = acquires.findGroup(link.getShardId(), acquireNumber);
-        return group == null ? 0 : group.prefetchState() + group.owner.returns.prefetchState();
+        return group == null ? 0 : group.prefetchState() + group.owner.returns.getRemainingGrowthBytes();
     }
 
     long prefetchOwner(ShardLink link) {
-        return getOwner(link.getShardId()).returns.prefetchState();
+        return getOwner(link.getShardId()).returns.prefetchEntries();
     }
 
     void handleGrant(ShardLink link, Grant grant, long nowNs) {
@@ -427,10 +427,7 @@ final class Borrower {
         }
         if (group instanceof OptimisticGroup optimisticGroup) {
             optimisticGroup.setGrant(grant, memory);
-            if (optimisticGroup.sharesCalls) {
-                heldGrants.addGroup(optimisticGroup, nowNs);
-            }
-            wakeCalls(optimisticGroup);
+            wakeCalls(optimisticGroup, nowNs);
         } else {
             acceptTrackedRows(group, grant, acceptedRowMask);
         }
@@ -438,18 +435,18 @@ final class Borrower {
     }
 
     /** Ends the group's acquire, and wakes the calls that await no other. The rows that are still pending were declined. */
-    private void wakeCalls(OptimisticGroup group) {
+    private void wakeCalls(OptimisticGroup group, long nowNs) {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
         group.owner.chargedBytes -= group.chargedBytes;
-        if (group.sharesCalls) {
+        if (group.sharesCalls) { heldGrants.addGroup(group, nowNs);
             waiters.recordAnswers(group.calls, group.callCount);
         } else {
             waiters.wakeCalls(group.calls, group.callCount);
         }
         for (int index = 0; contendedRowMask != 0 && index < group.callCount; index++) {
             RowWaiter call = group.calls[index];
-            if (call.pendingGroupCount == 0 && (call.findRowMask(group) & contendedRowMask) != 0) {
+            GroupShare share = call.pendingGroupCount == 0 ? call.findShare(group) : null; if (share != null && (share.groupRowMask & contendedRowMask) != 0) {
                 // A row that several of the calls need must stay until the last has run.
                 claimGroupRows(call);
             }
@@ -474,10 +471,10 @@ final class Borrower {
         row.acceptGrant(grant);
     }
 
-    void handleDecline(ShardLink link, LoanMessage.Decline decline) {
+    void handleDecline(ShardLink link, LoanMessage.Decline decline, long nowNs) {
         if (findGroup(link, decline.borrowerTerm(), decline.acquireNumber()) instanceof OptimisticGroup group
                 && group.pendingRowMask != 0) {
-            wakeCalls(group);
+            wakeCalls(group, nowNs);
         }
     }
 
@@ -502,13 +499,13 @@ final class Borrower {
         }
     }
 
-    void handleRecall(ShardLink link, Recall recall) {
+    void handleRecall(ShardLink link, Recall recall, long nowNs) {
         RemoteOwner owner = getOwner(link.getShardId());
         RowGroup group = findGroup(link, recall.borrowerTerm(), recall.acquireNumber());
 
         // The grant may still arrive, and must not match once the rows are returned.
         if (group instanceof OptimisticGroup optimisticGroup && group.pendingRowMask != 0) {
-            wakeCalls(optimisticGroup);
+            wakeCalls(optimisticGroup, nowNs);
         } else if (group != null) {
             for (long mask = recall.rowMask() & group.pendingRowMask; mask != 0; mask &= mask - 1) {
                 replaceRequest(group.getFirstRow(mask), owner, group.timestamp);

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Limits how long the rows of an {@link OptimisticGroup} stay here while their calls wait for other owners. */
 final class HeldGrants {
-    /** In the order of their grants. */
+    /** In the order of their answers. */
     private final ArrayDeque<OptimisticGroup> groups = new ArrayDeque<>();
 
     void addGroup(OptimisticGroup group, long nowNs) {
@@ -13,13 +13,9 @@ final class HeldGrants {
         groups.add(group);
     }
 
-    /** Passes onTimeout each group that still has its grant, and whose hold ends by timeNs. */
-    void expireGroups(long timeNs, Consumer<OptimisticGroup> onTimeout) {
-        while (!groups.isEmpty() && (!groups.getFirst().hasGrant() || groups.getFirst().holdDeadlineNs <= timeNs)) {
-            OptimisticGroup group = groups.removeFirst();
-            if (group.hasGrant()) {
-                onTimeout.accept(group);
-            }
-        }
-    }
+    /** Passes onTimeout each group that still has calls, and whose hold ends by timeNs. */
+void expireGroups(long timeNs, Consumer<OptimisticGroup> onTimeout) {
+while (!groups.isEmpty() && (groups.getFirst().callCount == 0 || groups.getFirst().holdDeadlineNs <= timeNs)) {
+OptimisticGroup group = groups.removeFirst();
+if (group.callCount > 0) { onTimeout.accept(group); } } }
 }

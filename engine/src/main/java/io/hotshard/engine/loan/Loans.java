@@ -474,7 +474,7 @@ public final class Loans {
                 timestamps.observeTimeMs(grant.latestTimeMs());
                 borrower.handleGrant(link, grant, nowNs);
             }
-            case LoanMessage.Decline decline -> borrower.handleDecline(link, decline);
+            case LoanMessage.Decline decline -> borrower.handleDecline(link, decline, nowNs);
             case LoanMessage.Contention contention -> {
                 timestamps.observeTimestamp(contention.timestamp());
                 borrower.handleContention(link, contention);
@@ -485,7 +485,7 @@ public final class Loans {
             }
             case LoanMessage.RepeatRequest _ -> borrower.handleRepeatRequest(link);
             case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.entryNumber());
-            case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
+            case LoanMessage.Recall recall -> borrower.handleRecall(link, recall, nowNs);
             case LoanMessage.Redirect redirect -> handleRedirect(link, redirect);
             case LoanMessage.EpochRequest _ when fences.isPending() -> {}
             case LoanMessage.EpochRequest _ -> epochs.renewEpoch(link, nowNs);

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class OptimisticGroup extends RowGroup {
 
-    RowWaiter[] calls;
+    private static final RowWaiter[] NO_CALLS = {};
+
+/** Empty once no call has a share. */
+RowWaiter[] calls;
+
     int callCount;
 
     /** The timestamp of the oldest known call of another shard that waits for any of the rows. */
@@ -34,7 +38,7 @@ final class OptimisticGroup extends RowGroup {
 
     long loanId;
 
-    private @Nullable Grant grant;
+    private @Nullable Grant grant; private int removedShareCount;
 
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
@@ -58,9 +62,17 @@ final class OptimisticGroup extends RowGroup {
         owner.chargedBytes += callBytes;
     }
 
-    boolean hasGrant() {
-        return grant != null;
-    }
+    /** Reports that a call has returned, claimed or detached its share. */
+void removeShare() { if (++removedShareCount == callCount) { calls = NO_CALLS; callCount = 0; } }
+
+/** Gives share a group of only its keys, none of them granted, so that a long wait keeps no other call's memory. */
+void detachShare(GroupShare share) {
+int rowCount = Long.bitCount(share.groupRowMask);
+OptimisticGroup group = new OptimisticGroup(owner, acquireNumber, rowCount);
+group.keys.addKeys(keys, share.groupRowMask);
+share.group = group;
+share.groupRowMask = LoanMessage.getMaskOfFirstRows(rowCount);
+removeShare(); }
 
     Grant getGrant() {
         return Objects.requireNonNull(grant);

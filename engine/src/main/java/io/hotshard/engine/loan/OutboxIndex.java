@@ -53,7 +53,10 @@ final class OutboxIndex {
         return nextSlot;
     }
 
-    int getNextSlot(int slot) {
+    /** Loads the entry at slot and the next one into the processor's cache. The caller must store the meaningless result. */
+long prefetchTwoEntries(int slot) { int nextSlot = Math.max(0, getNextSlot(slot)); return getContentBytes(slot) + getContentBytes(nextSlot) + (rows[slot] == rows[nextSlot] ? 1 : 0); }
+
+int getNextSlot(int slot) {
         return fields[FIELD_COUNT * slot + NEXT_SLOT];
     }
 

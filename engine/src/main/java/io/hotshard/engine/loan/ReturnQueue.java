@@ -86,10 +86,8 @@ final class ReturnQueue {
         return acknowledgedEntryNumber < lastEntryNumber;
     }
 
-    long prefetchState() {
-        return remainingGrowthBytes
-                + (firstSlot == NO_SLOT ? 0 : outbox.index.getNextSlot(firstSlot) + outbox.index.getNextSlot(lastSlot));
-    }
+    /** An acknowledgement usually covers a copy and a return. */
+long prefetchEntries() { return firstSlot == NO_SLOT ? 0 : outbox.index.prefetchTwoEntries(firstSlot); }
 
     /** Returns what a call must wait for before it uses this owner's rows, or null if the outbox has capacity. */
     @Nullable

@@ -58,17 +58,10 @@ public abstract class RowWaiter extends GroupShare {
         return sum;
     }
 
-    /** Returns the call's rows in searchedGroup, or 0. */
-    final long findRowMask(OptimisticGroup searchedGroup) {
-        GroupShare share = this;
-        while (share != null && share.group != searchedGroup) {
-            share = share.nextShare;
-        }
-        return share == null ? 0 : share.groupRowMask;
-    }
+    final @Nullable GroupShare findShare(OptimisticGroup searchedGroup) {
+GroupShare share = this;
+while (share != null && share.group != searchedGroup) { share = share.nextShare; }
+return share; }
 
-    final void clearShares() {
-        group = null;
-        nextShare = null;
-    }
+    final void clearShares() { for (GroupShare share = this; share != null; share = share.nextShare) { share.getGroup().removeShare(); } group = null; nextShare = null; }
 }

@@ -46,7 +46,9 @@ final class UncommittedRows {
         return false;
     }
 
-    private void appendEntry(int keyHash, long changeId) {
+    long prefetchBucket(int keyHash) { return newestEntryNumbers[getBucket(keyHash)]; }
+
+private void appendEntry(int keyHash, long changeId) {
         int index = getIndex(nextEntryNumber);
         keyHashes[index] = keyHash;
         changeIds[index] = changeId;
