@@ -7,6 +7,7 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.testkit.CounterApplication.CounterId;
@@ -57,12 +58,25 @@ final class SeveralOwnersLoanTest {
         scenario.runForRoundTrip();
         assertEquals(1, scenario.getStatistics(HOME).borrowedRowCount());
 
-        assertEquals(1, scenario.sendCall(INCREMENT, OWNER, ownerCounter).awaitCount());
+        DirectCall ownersCall = scenario.sendCall(INCREMENT, OWNER, ownerCounter);
+        scenario.cluster.runFor(80);
+        assertTrue(ownersCall.isAnswered());
         assertFalse(call.isAnswered());
         acquires.dropFrames();
 
         assertEquals(List.of(2L, 1L), call.awaitCounts());
         scenario.checkConvergence();
+    }
+
+    @Test
+    void keepsUncontendedRowDuringStallOfOtherOwnerButNotDuringItsOutage() {
+        holdFramesForThird();
+        scenario.sendCall(INCREMENT, HOME, ownerCounter, thirdCounter);
+        scenario.cluster.runFor(150);
+        assertEquals(1, scenario.getStatistics(OWNER).lentRowCount());
+
+        scenario.cluster.runFor(150);
+        assertEquals(0, scenario.getStatistics(OWNER).lentRowCount());
     }
 
     @Test

@@ -17,12 +17,17 @@ public final class CallPipeline {
     private static final int MIN_RETRY_DELAY_MS = 50;
 
     private final HotshardClient client;
-    private final int maxOutstandingCalls; private final Semaphore permits;
+    private final int maxOutstandingCalls;
+    private final Semaphore permits;
     private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
 
-    public CallPipeline(HotshardClient client) { this(client, DEFAULT_MAX_OUTSTANDING_CALLS); }
+    public CallPipeline(HotshardClient client) {
+        this(client, DEFAULT_MAX_OUTSTANDING_CALLS);
+    }
 
-public CallPipeline(HotshardClient client, int maxOutstandingCalls) { this.maxOutstandingCalls = maxOutstandingCalls; this.permits = new Semaphore(maxOutstandingCalls);
+    public CallPipeline(HotshardClient client, int maxOutstandingCalls) {
+        this.maxOutstandingCalls = maxOutstandingCalls;
+        this.permits = new Semaphore(maxOutstandingCalls);
         this.client = client;
     }
 

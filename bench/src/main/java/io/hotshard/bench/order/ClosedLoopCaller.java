@@ -19,9 +19,9 @@ final class ClosedLoopCaller implements BulkCaller, AutoCloseable {
     private record Sender(HotshardClient client, CallPipeline pipeline) {}
 
     /** Enough for a million calls a second at a latency of 12 ms, and fewer than a leader lets wait for rows. */
-private static final int MAX_OUTSTANDING_CALLS = 12_000;
+    private static final int MAX_OUTSTANDING_CALLS = 12_000;
 
-private static final ScopedValue<Sender> SENDER = ScopedValue.newInstance();
+    private static final ScopedValue<Sender> SENDER = ScopedValue.newInstance();
 
     private final List<HotshardClient> clients;
 

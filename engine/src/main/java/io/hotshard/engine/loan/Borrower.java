@@ -203,7 +203,14 @@ final class Borrower {
     void expireGroups(long nowNs) {
         predictedAcquires.expireGroups(nowNs, group -> wakeCalls(group, nowNs));
         // The grants for which the holders wait may need their memory.
-        heldGrants.expireGroups(memory.canAcceptGrant() ? nowNs : Long.MAX_VALUE, this::returnHeldRows);
+        heldGrants.expireGroups(
+                memory.canAcceptGrant() ? nowNs : Long.MAX_VALUE, this::isContended, this::returnHeldRows);
+    }
+
+    /** Returns whether another call, of any shard, is known to wait for a row that group holds. */
+    private boolean isContended(OptimisticGroup group) {
+        return group.contenderTimestamp != CallTimestamps.NONE
+                || isAnyRowTracked(group.keys, group.presentRowMask & ~group.trackedRowMask);
     }
 
     /** The calls that still wait for another owner later treat these rows as declined. */
@@ -211,7 +218,11 @@ final class Borrower {
         long rowMask = 0;
         for (int index = 0; index < group.callCount; index++) {
             RowWaiter call = group.calls[index];
-            GroupShare share = call.pendingGroupCount > 0 ? call.findShare(group) : null; if (share != null) { rowMask |= share.groupRowMask & group.presentRowMask; group.detachShare(share); }
+            GroupShare share = call.pendingGroupCount > 0 ? call.findShare(group) : null;
+            if (share != null) {
+                rowMask |= share.groupRowMask & group.presentRowMask;
+                group.detachShare(share);
+            }
         }
         returnWriter.returnUnchangedRows(group.owner, group.loanId, rowMask);
         removeReturnedRows(group, rowMask);
@@ -439,14 +450,16 @@ final class Borrower {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
         group.owner.chargedBytes -= group.chargedBytes;
-        if (group.sharesCalls) { heldGrants.addGroup(group, nowNs);
+        if (group.sharesCalls) {
+            heldGrants.addGroup(group, nowNs);
             waiters.recordAnswers(group.calls, group.callCount);
         } else {
             waiters.wakeCalls(group.calls, group.callCount);
         }
         for (int index = 0; contendedRowMask != 0 && index < group.callCount; index++) {
             RowWaiter call = group.calls[index];
-            GroupShare share = call.pendingGroupCount == 0 ? call.findShare(group) : null; if (share != null && (share.groupRowMask & contendedRowMask) != 0) {
+            GroupShare share = call.pendingGroupCount == 0 ? call.findShare(group) : null;
+            if (share != null && (share.groupRowMask & contendedRowMask) != 0) {
                 // A row that several of the calls need must stay until the last has run.
                 claimGroupRows(call);
             }

@@ -4,7 +4,6 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.KeyView;
-import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
 import java.util.Objects;
@@ -106,12 +105,14 @@ final class GrantedRows {
 
     /** Adds the rows of one share of the call, which are consecutive and all granted. */
     void openRows(OptimisticGroup group, long rowMask) {
-        byte[] values = group.getGrant().values(); int valueIndex = group.getGrant().getValueIndex(Long.numberOfTrailingZeros(rowMask));
+        byte[] values = group.getGrant().values();
+        int valueIndex = group.getGrant().getValueIndex(Long.numberOfTrailingZeros(rowMask));
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             Row row = rows[rowCount++];
             row.group = group;
             row.rowIndex = Long.numberOfTrailingZeros(mask);
-            row.valueOffset = GrantedValues.getOffset(values, valueIndex); row.valueLength = GrantedValues.getLength(values, valueIndex++);
+            row.valueOffset = GrantedValues.getOffset(values, valueIndex);
+            row.valueLength = GrantedValues.getLength(values, valueIndex++);
             row.isChanged = false;
             group.keys.readKey(row.rowIndex, row);
         }

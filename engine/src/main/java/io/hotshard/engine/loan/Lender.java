@@ -78,8 +78,9 @@ final class Lender {
     private long earlyGrantCount;
     private long restoredLoanCount;
 
-/** Written so that the compiler keeps the prefetching loads. */
-@SuppressWarnings("UnusedVariable") private long prefetchSink;
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     /** Loads the loans of earlier terms. Their grants may be lost, so it recalls them. */
     Lender(
@@ -196,7 +197,8 @@ final class Lender {
         RowKeys keys = acquire.keys();
         boolean isAnswered = false;
         long intervalMask = 0;
-        queuePrefetches(keys, acquire.rowMask()); rows.runPrefetches();
+        queuePrefetches(keys, acquire.rowMask());
+        rows.runPrefetches();
         for (long mask = acquire.rowMask(); mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             if (keys.isSingleKey(index)) {
@@ -278,13 +280,15 @@ final class Lender {
     }
 
     /** RowStore.runPrefetches must follow. */
-private void queuePrefetches(RowKeys keys, long rowMask) {
-long sum = 0;
-for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-KeyInterval key = keys.readKey(Long.numberOfTrailingZeros(mask), messageKey);
-rows.queuePrefetch(key.partitionHash, key.tableId, key.firstKey, key.secondKey);
-sum += epochs.prefetchRow(key); }
-prefetchSink = sum; }
+    private void queuePrefetches(RowKeys keys, long rowMask) {
+        long sum = 0;
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            KeyInterval key = keys.readKey(Long.numberOfTrailingZeros(mask), messageKey);
+            rows.queuePrefetch(key.partitionHash, key.tableId, key.firstKey, key.secondKey);
+            sum += epochs.prefetchRow(key);
+        }
+        prefetchSink = sum;
+    }
 
     private static boolean isRepetition(@Nullable Loan loan, ShardLink link, Acquire acquire) {
         return loan != null
@@ -339,18 +343,27 @@ prefetchSink = sum; }
     }
 
     /** Returns false if loanReturn must be ignored. */
-boolean prefetchReturnedLoans(ShardLink link, Return loanReturn) {
-Loan loan = null;
-for (ReturnedRows returned = new ReturnedRows(loanReturn.rows()); returned.readNextEntry(); ) {
-loan = loan != null && loan.loanId == returned.getLoanId() ? loan : loansById.get(returned.getLoanId());
-if (loan == null) { continue; }
-if (loan.borrowerShardId != link.getShardId()) {
-// A later leader gave this ID to another loan. This one is deposed, and can commit nothing.
-LOGGER.warn("ignoring a return from shardId={}: this leader lent loanId={} to shardId={}", link.getShardId(), loan.loanId, loan.borrowerShardId);
-return false; }
-queuePrefetches(loan.keys, loan.rowMask & returned.getRowMask()); }
-rows.runPrefetches();
-return true; }
+    boolean prefetchReturnedLoans(ShardLink link, Return loanReturn) {
+        Loan loan = null;
+        for (ReturnedRows returned = new ReturnedRows(loanReturn.rows()); returned.readNextEntry(); ) {
+            loan = loan != null && loan.loanId == returned.getLoanId() ? loan : loansById.get(returned.getLoanId());
+            if (loan == null) {
+                continue;
+            }
+            if (loan.borrowerShardId != link.getShardId()) {
+                // A later leader gave this ID to another loan. This one is deposed, and can commit nothing.
+                LOGGER.warn(
+                        "ignoring a return from shardId={}: this leader lent loanId={} to shardId={}",
+                        link.getShardId(),
+                        loan.loanId,
+                        loan.borrowerShardId);
+                return false;
+            }
+            queuePrefetches(loan.keys, loan.rowMask & returned.getRowMask());
+        }
+        rows.runPrefetches();
+        return true;
+    }
 
     /** Ignores the rows that were returned before. */
     private void applyEntry(Loan loan, ReturnedRows returned) {

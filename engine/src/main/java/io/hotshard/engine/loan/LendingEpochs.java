@@ -105,9 +105,11 @@ final class LendingEpochs {
     }
 
     /** Loads the marks of key's table into the processor's cache. The caller must store the meaningless result. */
-long prefetchRow(KeyView key) { return uncommittedRows.prefetchBucket(hashTable(key)); }
+    long prefetchRow(KeyView key) {
+        return uncommittedRows.prefetchBucket(hashTable(key));
+    }
 
-/** Reports that the open batch may write a row, or ends its loan. */
+    /** Reports that the open batch may write a row, or ends its loan. */
     void markRowUncommitted(KeyView key) {
         if (isZeroKey(key)) {
             markUncommitted(hashTable(key), ZERO_KEY);

@@ -158,10 +158,15 @@ public sealed interface LoanMessage extends LinkMessage {
 
         @Override
         public void encode(ByteWriter writer) {
-            encodeFields(entryNumber, previousEntryNumber, rows, rows.length, writer); }
+            encodeFields(entryNumber, previousEntryNumber, rows, rows.length, writer);
+        }
 
-static void encodeFields(long entryNumber, long previousEntryNumber, byte[] rows, int rowBytes, ByteWriter writer) {
-writer.writeByte(RETURN); writer.writeVarLong(entryNumber); writer.writeVarLong(previousEntryNumber); writer.writeSizedBytes(rows, 0, rowBytes);
+        static void encodeFields(
+                long entryNumber, long previousEntryNumber, byte[] rows, int rowBytes, ByteWriter writer) {
+            writer.writeByte(RETURN);
+            writer.writeVarLong(entryNumber);
+            writer.writeVarLong(previousEntryNumber);
+            writer.writeSizedBytes(rows, 0, rowBytes);
         }
 
         private static Return decode(long entryNumber, ByteReader reader) {

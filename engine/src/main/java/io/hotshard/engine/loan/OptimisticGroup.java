@@ -15,8 +15,8 @@ final class OptimisticGroup extends RowGroup {
 
     private static final RowWaiter[] NO_CALLS = {};
 
-/** Empty once no call has a share. */
-RowWaiter[] calls;
+    /** Empty once no call has a share. */
+    RowWaiter[] calls;
 
     int callCount;
 
@@ -28,7 +28,7 @@ RowWaiter[] calls;
     long deadlineNs = Long.MAX_VALUE;
 
     /** See {@link HeldGrants}. */
-    long holdDeadlineNs;
+    long answeredNs;
 
     /** Whether a call is also in the group of another owner. */
     boolean sharesCalls;
@@ -38,7 +38,8 @@ RowWaiter[] calls;
 
     long loanId;
 
-    private @Nullable Grant grant; private int removedShareCount;
+    private @Nullable Grant grant;
+    private int removedShareCount;
 
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
@@ -63,16 +64,22 @@ RowWaiter[] calls;
     }
 
     /** Reports that a call has returned, claimed or detached its share. */
-void removeShare() { if (++removedShareCount == callCount) { calls = NO_CALLS; callCount = 0; } }
+    void removeShare() {
+        if (++removedShareCount == callCount) {
+            calls = NO_CALLS;
+            callCount = 0;
+        }
+    }
 
-/** Gives share a group of only its keys, none of them granted, so that a long wait keeps no other call's memory. */
-void detachShare(GroupShare share) {
-int rowCount = Long.bitCount(share.groupRowMask);
-OptimisticGroup group = new OptimisticGroup(owner, acquireNumber, rowCount);
-group.keys.addKeys(keys, share.groupRowMask);
-share.group = group;
-share.groupRowMask = LoanMessage.getMaskOfFirstRows(rowCount);
-removeShare(); }
+    /** Gives share a group of only its keys, none of them granted, so that a long wait keeps no other call's memory. */
+    void detachShare(GroupShare share) {
+        int rowCount = Long.bitCount(share.groupRowMask);
+        OptimisticGroup group = new OptimisticGroup(owner, acquireNumber, rowCount);
+        group.keys.addKeys(keys, share.groupRowMask);
+        share.group = group;
+        share.groupRowMask = LoanMessage.getMaskOfFirstRows(rowCount);
+        removeShare();
+    }
 
     Grant getGrant() {
         return Objects.requireNonNull(grant);

@@ -54,9 +54,12 @@ final class OutboxIndex {
     }
 
     /** Loads the entry at slot and the next one into the processor's cache. The caller must store the meaningless result. */
-long prefetchTwoEntries(int slot) { int nextSlot = Math.max(0, getNextSlot(slot)); return getContentBytes(slot) + getContentBytes(nextSlot) + (rows[slot] == rows[nextSlot] ? 1 : 0); }
+    long prefetchTwoEntries(int slot) {
+        int nextSlot = Math.max(0, getNextSlot(slot));
+        return getContentBytes(slot) + getContentBytes(nextSlot) + (rows[slot] == rows[nextSlot] ? 1 : 0);
+    }
 
-int getNextSlot(int slot) {
+    int getNextSlot(int slot) {
         return fields[FIELD_COUNT * slot + NEXT_SLOT];
     }
 

@@ -87,7 +87,9 @@ final class ReturnQueue {
     }
 
     /** An acknowledgement usually covers a copy and a return. */
-long prefetchEntries() { return firstSlot == NO_SLOT ? 0 : outbox.index.prefetchTwoEntries(firstSlot); }
+    long prefetchEntries() {
+        return firstSlot == NO_SLOT ? 0 : outbox.index.prefetchTwoEntries(firstSlot);
+    }
 
     /** Returns what a call must wait for before it uses this owner's rows, or null if the outbox has capacity. */
     @Nullable
@@ -145,7 +147,14 @@ long prefetchEntries() { return firstSlot == NO_SLOT ? 0 : outbox.index.prefetch
         }
         long entryNumber = awaitsAcknowledgement() ? lastEntryNumber : Return.NO_ENTRY_NUMBER;
         links.sendAfterCommit(
-                link, writer -> Return.encodeFields(entryNumber, omitIfAcknowledged(previousEntryNumber), returnedRows.getArray(), returnedRows.getLength(), writer), contendedRowCount);
+                link,
+                writer -> Return.encodeFields(
+                        entryNumber,
+                        omitIfAcknowledged(previousEntryNumber),
+                        returnedRows.getArray(),
+                        returnedRows.getLength(),
+                        writer),
+                contendedRowCount);
     }
 
     void acknowledgeEntries(long entryNumber) {
@@ -194,11 +203,12 @@ long prefetchEntries() { return firstSlot == NO_SLOT ? 0 : outbox.index.prefetch
     }
 
     private Return createReturn(long entryNumber, long previousEntryNumber, byte[] rows) {
-        return new Return(
-                entryNumber,
-                omitIfAcknowledged(previousEntryNumber), rows); }
+        return new Return(entryNumber, omitIfAcknowledged(previousEntryNumber), rows);
+    }
 
-private long omitIfAcknowledged(long entryNumber) { return entryNumber > acknowledgedEntryNumber ? entryNumber : Return.NO_ENTRY_NUMBER; }
+    private long omitIfAcknowledged(long entryNumber) {
+        return entryNumber > acknowledgedEntryNumber ? entryNumber : Return.NO_ENTRY_NUMBER;
+    }
 
     private void addEntry(Outbox.Row row, int contentBytes) {
         lastSlot = outbox.index.addEntry(firstSlot == NO_SLOT ? NO_SLOT : lastSlot, row, contentBytes);

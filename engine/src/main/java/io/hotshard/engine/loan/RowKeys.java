@@ -15,7 +15,7 @@ public final class RowKeys {
     /** The partition hash; the spans and the table ID; and the two key components. */
     private static final int FIELD_COUNT = 4;
 
-private static final int FIELDS_PER_CACHE_LINE = 8;
+    private static final int FIELDS_PER_CACHE_LINE = 8;
 
     /** Encoding fewer keys again costs less than a cache miss on their last encoding. */
     private static final int MIN_KEPT_ENCODING_KEY_COUNT = 8;
@@ -171,9 +171,12 @@ private static final int FIELDS_PER_CACHE_LINE = 8;
     }
 
     long prefetchState() {
-long sum = lastEncoding == null ? 0 : lastEncoding.length;
-for (int offset = FIELD_COUNT * keyCount - 1; offset >= 0; offset -= FIELDS_PER_CACHE_LINE) { sum += fields[offset]; }
-return sum; }
+        long sum = lastEncoding == null ? 0 : lastEncoding.length;
+        for (int offset = FIELD_COUNT * keyCount - 1; offset >= 0; offset -= FIELDS_PER_CACHE_LINE) {
+            sum += fields[offset];
+        }
+        return sum;
+    }
 
     boolean isSingleKey(int index) {
         return getSpans(index) == KeySpans.NONE;

@@ -59,9 +59,18 @@ public abstract class RowWaiter extends GroupShare {
     }
 
     final @Nullable GroupShare findShare(OptimisticGroup searchedGroup) {
-GroupShare share = this;
-while (share != null && share.group != searchedGroup) { share = share.nextShare; }
-return share; }
+        GroupShare share = this;
+        while (share != null && share.group != searchedGroup) {
+            share = share.nextShare;
+        }
+        return share;
+    }
 
-    final void clearShares() { for (GroupShare share = this; share != null; share = share.nextShare) { share.getGroup().removeShare(); } group = null; nextShare = null; }
+    final void clearShares() {
+        for (GroupShare share = this; share != null; share = share.nextShare) {
+            share.getGroup().removeShare();
+        }
+        group = null;
+        nextShare = null;
+    }
 }

@@ -46,9 +46,11 @@ final class UncommittedRows {
         return false;
     }
 
-    long prefetchBucket(int keyHash) { return newestEntryNumbers[getBucket(keyHash)]; }
+    long prefetchBucket(int keyHash) {
+        return newestEntryNumbers[getBucket(keyHash)];
+    }
 
-private void appendEntry(int keyHash, long changeId) {
+    private void appendEntry(int keyHash, long changeId) {
         int index = getIndex(nextEntryNumber);
         keyHashes[index] = keyHash;
         changeIds[index] = changeId;
