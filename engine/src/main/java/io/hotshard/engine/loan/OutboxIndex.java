@@ -54,7 +54,7 @@ final class OutboxIndex {
     }
 
     /** Loads the entry at slot and the next one into the processor's cache. The caller must store the meaningless result. */
-    long prefetchTwoEntries(int slot) {
+    int prefetchTwoEntries(int slot) {
         int nextSlot = Math.max(0, getNextSlot(slot));
         return getContentBytes(slot) + getContentBytes(nextSlot) + (rows[slot] == rows[nextSlot] ? 1 : 0);
     }
