@@ -43,6 +43,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [One cycle for a hot leader's packets](design/loan-cycle.md)
+- [Optimistic loans from several owners](design/loans-from-several-owners.md)
 - [Loans](design/loans.md)
 - [Keeping compacted log for the change feed](design/log-retention.md)
 - [The log's files](design/log.md)
@@ -69,6 +70,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Sequenced links between shard leaders](design/sequenced-links.md)
 - [Shards whose histories disagree](design/shard-history.md)
 - [Shard time](design/shard-time.md)
+- [Buffers that all links share](design/shared-link-buffers.md)
 - [The simulator and the history checker](design/simulator.md)
 - [Slow leaders hand over](design/slow-leaders.md)
 - [Stored formats across releases](design/stored-formats.md)
