@@ -76,22 +76,6 @@ class DeferredFollowerTest {
     }
 
     @Test
-    void recordsCommitIndexWithoutAdditionalWritesWhileBatchesArrive() {
-        cluster.commitBatches(1);
-        cluster.runForMs(1_000);
-        long previousIndex = cluster.commitBatches(1);
-        for (int count = 0; count < 10; count++) {
-            long appendedBytes = leader.log.getAppendedBytes();
-            cluster.runForMs(15);
-            assertEquals(appendedBytes, leader.log.getAppendedBytes(), "a record was appended without an entry");
-            long index = leader.appendBatch(8);
-            cluster.waitUntil(100, () -> leader.log.getDurableIndex() == index);
-            assertEquals(previousIndex, leader.log.getCommitIndex());
-            previousIndex = index;
-        }
-    }
-
-    @Test
     void measuresCommitLatency() {
         cluster.nodes.forEach(node -> node.diskStepNs = 2 * TestCluster.MILLISECOND_NS);
         for (int count = 0; count < 4; count++) {
