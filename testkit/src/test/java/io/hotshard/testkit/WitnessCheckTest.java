@@ -570,8 +570,7 @@ final class WitnessCheckTest {
     }
 
     private void restartAllNodesBut(List<Integer> deadNodeIds) {
-        crashNodes(
-                test.cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList());
+        test.cluster.getNodes().forEach(node -> node.crashProcess(true));
         test.cluster.getNodes().stream()
                 .filter(node -> !deadNodeIds.contains(node.getNodeId()))
                 .forEach(SimulatedNode::startProcess);
@@ -646,8 +645,6 @@ final class WitnessCheckTest {
 
     private void crashNodes(List<Integer> nodeIds) {
         nodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).crashProcess(true));
-        // A report that is in flight would otherwise reach the next process, and make it a continuous witness.
-        test.cluster.runFor(10);
     }
 
     private void startNodes(List<Integer> nodeIds) {
