@@ -1,4 +1,6 @@
 package io.hotshard.server.warmup;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.SchemaLineage;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.client.ClusterFile;
@@ -92,7 +94,9 @@ final class ScratchCluster implements AutoCloseable {
     ScratchCluster(Path directory, Catalog catalog, Layout layout, long loopCount, @Nullable NodeTls tls)
             throws IOException {
         this.directory = directory;
-        this.catalog = catalog;
+        // The real node's catalog has a lineage, which each new link announces.
+SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), List.of(0L));
+this.catalog = catalog.withRelease("warm-up", lineage, List.of(catalog.getSchema()), LegacyResults.NONE);
         this.layout = layout;
         this.loopCount = loopCount;
         this.tls = tls;
