@@ -245,7 +245,7 @@ public final class CallFrame {
 
     /** Returns whether frame holds nothing but one call of {@link #PROBE_FUNCTION_ID} without arguments. */
     public static boolean isProbe(byte[] frame) {
-        if (frame.length != PROBE_BYTES) {
+        if (frame.length != PROBE_BYTES || Frames.getType(frame) != FrameType.CALLS) {
             return false;
         }
         CallFrame calls = new CallFrame(frame);
