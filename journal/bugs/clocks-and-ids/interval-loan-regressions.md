@@ -13,8 +13,10 @@ probe, and the one repeated execution, with a probability of 3/16.
   `(id / 1000000, id)` would always miss.
 - That alone leaves the random key: the new ID misses by chance, and the old one hits by chance. b781a51f had that fault too. So an ID is kept only after 20 pairs of
   executions have each given the same two keys for two IDs. A random key passes with a probability of at most 2^-40.
-- Forty executions are too many for each call that hashes its ID. After 256 confirmed calls without a refuted one, a function's calls repeat one execution, for that term.
-  A slow function spreads its pairs over several loans, 5 ms at a time.
+- A slow function spreads its pairs over several loans, 5 ms at a time.
+- **A failed shortcut.** To save the forty executions of each call that hashes its ID, a function's calls repeated only one execution after 256 confirmed calls
+  without a refuted one. A later call with a random key then committed out of order, in 2 of the 8 seeds of `commitsRandomKeyInIdOrderAfterManyCallsThatKeptTheirIds`.
+  Earlier calls prove nothing about a call that takes another branch, so the shortcut is deleted, and the manual states the cost.
 
 ## A call whose time selected a partition or an existing row timed out
 

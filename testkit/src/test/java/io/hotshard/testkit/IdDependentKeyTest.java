@@ -15,6 +15,7 @@ import io.hotshard.api.TransactionFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One call computes a borrowed row from its transaction ID, while a stream of local calls takes later IDs. */
 final class IdDependentKeyTest {
@@ -187,6 +189,17 @@ final class IdDependentKeyTest {
             Receipt receipt = call.get().requireResult().getValue();
             assertTrue(receipt.transactionId() > receipt.previousTransactionId(), receipt::toString);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void commitsRandomKeyInIdOrderAfterManyCallsThatKeptTheirIds(long randomSeed) {
+        for (int index = 0; index < 300; index++) {
+            submitOrder(userId, KeyFormula.HASHED).get().requireResult();
+        }
+        RANDOM.setSeed(new SplittableRandom(randomSeed).nextLong());
+
+        assertEquals(0, countInversions(KeyFormula.RANDOM_AND_ID) + countInversions(KeyFormula.RANDOM));
     }
 
     @ParameterizedTest

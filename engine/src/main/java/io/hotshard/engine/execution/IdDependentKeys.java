@@ -12,7 +12,6 @@ import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.Clock;
 import java.util.BitSet;
 import java.util.function.Predicate;
-import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +39,6 @@ final class IdDependentKeys {
     /** A slow function continues its confirmations after the next loan, since they could outlast the election timeout. */
     private static final long MAX_CONFIRMATION_NS = 5_000_000;
 
-    /** After this many confirmed calls and no refuted one, a function's calls need only one repeated execution. */
-    private static final int MIN_CONFIRMED_CALL_COUNT = 256;
-
     private final Clock clock;
     private final ShardMetadata metadata;
     private final FunctionRunner runner;
@@ -52,10 +48,6 @@ final class IdDependentKeys {
     // A function's calls need no probe if no earlier probe has found a key that is computed from the ID.
     private final IntHashSet probedFunctionIds = new IntHashSet();
     private final IntHashSet computingFunctionIds = new IntHashSet();
-
-    private final Int2IntCounterMap confirmedCallCountsByFunctionId = new Int2IntCounterMap(0);
-    /** The functions with a key that has changed between executions with one ID. */
-    private final IntHashSet refutedFunctionIds = new IntHashSet();
 
     IdDependentKeys(Clock clock, ShardMetadata metadata, FunctionRunner runner, Transaction transaction, Loans loans) {
         this.clock = clock;
@@ -177,15 +169,9 @@ final class IdDependentKeys {
         if (indexes.isEmpty() || !retainRepeatedKeys(call, argumentDecoder, 0, keys, indexes)) {
             return false;
         }
-        int functionId = call.function.getId();
-        if (confirmedCallCountsByFunctionId.get(functionId) >= MIN_CONFIRMED_CALL_COUNT
-                && !refutedFunctionIds.contains(functionId)) {
-            return true;
-        }
         long deadlineNs = clock.getMonotonicNs() + MAX_CONFIRMATION_NS;
         while (retainRepeatedKeys(call, argumentDecoder, PROBE_ID_OFFSET, probedKeys, indexes)) {
             if (++call.idConfirmationCount >= MIN_CONFIRMATION_COUNT) {
-                confirmedCallCountsByFunctionId.incrementAndGet(functionId);
                 call.idConfirmationCount = 0;
                 return true;
             }
@@ -204,7 +190,6 @@ final class IdDependentKeys {
             indexes.set(index, keys != null && isRepeatedAt(index, expectedKeys, keys));
         }
         if (indexes.isEmpty()) {
-            refutedFunctionIds.add(call.function.getId());
             call.idConfirmationCount = 0;
         }
         return !indexes.isEmpty();
