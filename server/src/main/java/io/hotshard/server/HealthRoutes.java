@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class HealthRoutes {
         NO_APPLICATION,
         NO_LEADER,
         REPLICA_CLOSED,
+        REJOINING,
         WARMING_UP,
         UNAVAILABLE;
 
@@ -52,6 +54,7 @@ final class HealthRoutes {
     private final AdminClient admin;
     private final Supplier<CompletableFuture<Verdict>> ownVerdict;
     private final SharedResult<Verdict> verdict;
+    private final RejoinMonitor rejoinMonitor;
     /** The directory's voter that last gave a verdict, so that only one probe waits for those before it. */
     private volatile int surveyorIndex;
 
@@ -60,6 +63,7 @@ final class HealthRoutes {
         this.node = node;
         this.admin = admin;
         this.ownVerdict = ownVerdict;
+        this.rejoinMonitor = new RejoinMonitor(node.getNodeId(), System::nanoTime);
         this.verdict = new SharedResult<>(this::fetchVerdict, () -> VERDICT_LIFETIME_MS, System::nanoTime);
     }
 
@@ -83,12 +87,20 @@ final class HealthRoutes {
     /** The outage of other shards does not count, or one shard could take every node out of a load balancer. */
     private CompletableFuture<Status> judgeReadiness(NodeStatus status) {
         Status local = judgeNode(status);
+        if (local == Status.OK && isRejoining(status)) {
+            return completedFuture(Status.REJOINING);
+        }
         if (local == Status.OK && status.warmingUp()) {
             return completedFuture(Status.WARMING_UP);
         }
         return local == Status.OK && listDataReplicas(status).isEmpty()
                 ? verdict.getResult().thenApply(HealthRoutes::judgeCluster)
                 : completedFuture(local);
+    }
+
+    private boolean isRejoining(NodeStatus status) {
+        return rejoinMonitor.isRejoining(
+                status.shards().stream().collect(Collectors.toMap(ShardStatus::shardId, ShardStatus::replica)));
     }
 
     private Status judgeNode(NodeStatus status) {

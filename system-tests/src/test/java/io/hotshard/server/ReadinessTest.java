@@ -1,12 +1,15 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +31,65 @@ final class ReadinessTest {
 
             assertEquals(503, response.statusCode());
             assertEquals("{\"status\":\"NO_APPLICATION\"}", response.getText().strip());
+        }
+    }
+
+    @Test
+    void keepsShardsAvailableInRollingRestartThatFollowsReadiness(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.stopNode(nodeId);
+                cluster.deleteData(nodeId);
+                cluster.startNode(nodeId);
+                waitUntilReady(cluster, nodeId);
+            }
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
+    void reportsAllNodesAsReadyAfterColdStart(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.close();
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                waitUntilReady(cluster, nodeId);
+            }
+        }
+    }
+
+    @Test
+    void reportsNodeWithOneUnverifiedReplicaAsUnready(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.close();
+            // After a full restart, shard 0 verifies no replica without this one's files.
+            IoUtil.delete(
+                    cluster.getNodeDirectory(2).path().resolve("data/shard-0").toFile(), false);
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+
+            waitForProbeStatus(cluster, 2, "REJOINING");
+        }
+    }
+
+    private static void waitUntilReady(TestCluster cluster, int nodeId) throws IOException {
+        waitForProbeStatus(cluster, nodeId, "OK");
+    }
+
+    private static void waitForProbeStatus(TestCluster cluster, int nodeId, String expectedStatus) throws IOException {
+        NodeHttpClient http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+        String body = "";
+        while (!body.equals("{\"status\":\"" + expectedStatus + "\"}")) {
+            assertTrue(System.nanoTime() < deadlineNs, "nodeId=" + nodeId + " answers " + body);
+            LockSupport.parkNanos(1_000_000);
+            body = http.sendGet(cluster.file.getNode(nodeId), "/health/ready")
+                    .getText()
+                    .strip();
         }
     }
 }

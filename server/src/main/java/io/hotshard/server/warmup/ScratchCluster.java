@@ -1,8 +1,8 @@
 package io.hotshard.server.warmup;
-import io.hotshard.api.legacy.LegacyResults;
-import io.hotshard.api.schema.SchemaLineage;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.ForwardingClients;
 import io.hotshard.server.OperatorRoutes;
@@ -95,8 +95,8 @@ final class ScratchCluster implements AutoCloseable {
             throws IOException {
         this.directory = directory;
         // The real node's catalog has a lineage, which each new link announces.
-SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), List.of(0L));
-this.catalog = catalog.withRelease("warm-up", lineage, List.of(catalog.getSchema()), LegacyResults.NONE);
+        SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), List.of(0L));
+        this.catalog = catalog.withRelease("warm-up", lineage, List.of(catalog.getSchema()), LegacyResults.NONE);
         this.layout = layout;
         this.loopCount = loopCount;
         this.tls = tls;

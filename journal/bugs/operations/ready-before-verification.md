@@ -1,0 +1,19 @@
+# A node was ready while its replicas were rejoining
+
+**Symptom.** A rolling update that waited for `/health/ready` restarted a second node while the first had only unverified replicas.
+Two or three of three shards then needed `recover`.
+
+**Cause.** The probe required only that one replica knew its leader.
+
+**Fix.** `RejoinMonitor` keeps a started node unready until every replica, the directory's too, is a verified voter.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Unready whenever any replica is unverified | A repair, or the arbiters of a zone outage, would remove healthy nodes from the load balancer. So the result is kept once it is true. |
+| Wait without a limit | After a power loss, one stopped shard would keep its nodes unready, which in a small cluster are all. So a replica without a leader counts for 30 s. |
+| Ignore replicas without a leader | A restarted replica knows none at first, so the node would be ready as soon as its fastest replica is verified. |
+| A second probe for rolling updates | Orchestrators have one readiness probe. |
+
+A cold start needs all nodes to run at once, as before: a lone node cannot tell it from a partition during a rolling update.
+
+**Tests.** `ReadinessTest`, `RejoinMonitorTest`.
