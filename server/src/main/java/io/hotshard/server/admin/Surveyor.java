@@ -134,7 +134,7 @@ final class Surveyor {
     NodeStatus getNodeStatus(int nodeId) throws IOException {
         NodeStatus status = MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
         // Jackson leaves an absent field null. This is the newest field that the assessment needs.
-        if (status.connectedNodeIds() == null) {
+        if (status.cpu() == null) {
             throw new IOException(
                     "nodeId=" + nodeId + " " + NodeSummary.OLDER_RELEASE + "; use that release's hotshard command");
         }

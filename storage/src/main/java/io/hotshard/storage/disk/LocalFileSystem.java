@@ -1,12 +1,9 @@
 package io.hotshard.storage.disk;
-import java.lang.invoke.MethodHandle;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Arena;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static io.hotshard.storage.NativeAllocator.linkFunction;
 
+import static io.hotshard.storage.NativeAllocator.linkFunction;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -14,6 +11,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -101,34 +101,35 @@ public final class LocalFileSystem implements FileSystem {
         return directory.toString();
     }
 
-/**
- * Keeps write-once files from growing the kernel's page cache. A virtual machine's first use of a page is a fault on its
- * host, which makes a write several times as costly. See journal/design/page-cache.md.
- */
-private static final class KernelPageCache {
-    private static final int O_RDONLY_CLOEXEC = 0x80000;
-    private static final int POSIX_FADV_DONTNEED = 4;
+    /**
+     * Keeps write-once files from growing the kernel's page cache. A virtual machine's first use of a page is a fault on its
+     * host, which makes a write several times as costly. See journal/design/page-cache.md.
+     */
+    private static final class KernelPageCache {
+        private static final int O_RDONLY_CLOEXEC = 0x80000;
+        private static final int POSIX_FADV_DONTNEED = 4;
 
-    private static final MethodHandle OPEN = linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-    private static final MethodHandle FADVISE =
-            linkFunction("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-    private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
+        private static final MethodHandle OPEN =
+                linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+        private static final MethodHandle FADVISE =
+                linkFunction("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
-    private KernelPageCache() {}
+        private KernelPageCache() {}
 
-    /** Frees the clean pages of path. A failure costs only speed, and is ignored. */
-    static void evictFile(Path path) {
-        try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
-            if (descriptor >= 0) {
-                FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-                CLOSE.invokeExact(descriptor);
+        /** Frees the clean pages of path. A failure costs only speed, and is ignored. */
+        static void evictFile(Path path) {
+            try (Arena arena = Arena.ofConfined()) {
+                int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+                if (descriptor >= 0) {
+                    FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+                    CLOSE.invokeExact(descriptor);
+                }
+            } catch (Throwable e) {
+                throw new IllegalStateException("posix_fadvise failed for path=" + path, e);
             }
-        } catch (Throwable e) {
-            throw new IllegalStateException("posix_fadvise failed for path=" + path, e);
         }
     }
-}
 
     private record LocalFile(Path path, FileChannel channel) implements OpenFile {
         @Override

@@ -49,7 +49,7 @@ final class MockCluster implements AutoCloseable {
     /** The nodes that have no connection to each other. */
     final Set<Integer> mutuallyDisconnectedNodeIds = ConcurrentHashMap.newKeySet();
 
-    /** Whether the reports lack the fields that the release a1e7bf5d does not have. */
+    /** Whether the reports lack the field that the release b781a51f does not have. */
     volatile boolean isOlderRelease;
 
     /** The nodes whose replica of the directory has not caught up. */
@@ -122,7 +122,7 @@ final class MockCluster implements AutoCloseable {
 
     private String formatReport(int nodeId) {
         String report = formatNode(nodeId);
-        return isOlderRelease ? report.replaceAll("\"(progress|connectedNodeIds)\"", "\"unknownField\"") : report;
+        return isOlderRelease ? report.replace("\"cpu\"", "\"unknownField\"") : report;
     }
 
     private String formatNode(int nodeId) {
@@ -139,6 +139,7 @@ final class MockCluster implements AutoCloseable {
         return """
                 {"nodeId": %d, "applicationVersion": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
                  "lastHotPartitions": [%s], "httpErrorCounts": {}, "connectedNodeIds": %s,
+                 "cpu": {"speed": 3000, "stolenPercent": 0, "contendedPercent": 0},
                  "shards": [%s]}""".formatted(
                 nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, hotCopy, connectedNodeIds, replicas);
     }
