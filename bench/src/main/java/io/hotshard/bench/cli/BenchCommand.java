@@ -55,8 +55,8 @@ public final class BenchCommand implements Subcommand {
 
     @Parameters(
             paramLabel = "WORKLOAD",
-            description = "onsale, churn, double-churn, sellout, sales, overload, long-overload, background, transfers,"
-                    + " full-order, or a workload file.")
+            description = "onsale, churn, double-churn, tour, sellout, sales, overload, long-overload, background,"
+                    + " transfers, full-order, or a workload file.")
     private String workloadName;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Writes the JSON report.")

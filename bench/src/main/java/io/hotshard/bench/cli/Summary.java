@@ -1,6 +1,7 @@
 package io.hotshard.bench.cli;
 
 import io.hotshard.bench.measurement.Report;
+import io.hotshard.bench.measurement.SalesTable;
 import io.hotshard.bench.measurement.Window;
 import java.util.Formatter;
 import java.util.Locale;
@@ -37,6 +38,7 @@ final class Summary {
                     "  longest gap   %,d ms between paid orders; %,d ms for one client%n",
                     hot.maxSuccessGapMs(), hot.maxClientGapMs());
         }
+        text.format("%s", SalesTable.formatSales(report.hotEvents(), report.walletShards()));
         Report.Background background = report.background();
         if (background.transactionsPerSecond() > 0) {
             text.format("  background    %,d/s; %s%n", background.transactionsPerSecond(), background.latencyMs());

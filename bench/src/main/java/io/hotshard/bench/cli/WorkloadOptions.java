@@ -83,6 +83,11 @@ final class WorkloadOptions {
         valuesByKey.put("hot.events.seatCount", seatCount);
     }
 
+    @Option(names = "--dates", paramLabel = "N", description = "The number of hot events, which share --rate.")
+    void setHotEventCount(int eventCount) {
+        valuesByKey.put("hot.events.count", eventCount);
+    }
+
     @Option(names = "--events", paramLabel = "N", description = "The number of background events.")
     void setEventCount(int eventCount) {
         valuesByKey.put("background.events.count", eventCount);

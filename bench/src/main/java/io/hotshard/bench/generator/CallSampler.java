@@ -31,10 +31,11 @@ final class CallSampler {
     private final DiscreteSampler eventSampler;
     private final DiscreteSampler typeSampler;
     private final TypeSamplers[] types;
+    private final RecentFans recentFans;
     private final ArrayDeque<CallRecord> holdPool = new ArrayDeque<>();
     private final ArrayDeque<CallRecord> orderPool = new ArrayDeque<>();
 
-    CallSampler(Dataset dataset, boolean isHot, Distributions distributions, RandomGenerator random) {
+    CallSampler(Dataset dataset, boolean isHot, double rateShare, Distributions distributions, RandomGenerator random) {
         this.dataset = dataset;
         this.random = random;
         Traffic traffic = dataset.getWorkload().getTraffic(isHot);
@@ -43,6 +44,7 @@ final class CallSampler {
                 traffic.events().count(), traffic.events().skew(), random);
         typeSampler = Distributions.createWeightedSampler(
                 traffic.calls().stream().mapToDouble(CallType::weight).toArray(), random);
+        recentFans = new RecentFans(traffic.repeatedFans(), traffic.rate() * rateShare, random);
         int seatCount = dataset.getSeatCount(firstEventIndex);
         types = traffic.calls().stream()
                 .map(type -> new TypeSamplers(
@@ -55,13 +57,20 @@ final class CallSampler {
                 .toArray(TypeSamplers[]::new);
     }
 
-    PendingCall drawCall(TrafficSender sender) {
+    /** Returns the call of timeUs, or null if its event has not opened. */
+    @Nullable
+    PendingCall drawCall(TrafficSender sender, EventOpenings openings, long timeUs) {
         TypeSamplers samplers = types[typeSampler.sample()];
         CallType type = samplers.type();
         Operation operation = type.function();
+        int eventIndex = firstEventIndex + eventSampler.sample();
+        int fanIndex = recentFans.drawFanIndex(samplers.fans());
+        if (!openings.isOpen(eventIndex, timeUs)) {
+            return null;
+        }
         PendingCall call = new PendingCall(operation, sender, type.followUps());
-        call.eventIndex = firstEventIndex + eventSampler.sample();
-        call.fanIndex = samplers.fans().sample();
+        call.eventIndex = eventIndex;
+        call.fanIndex = fanIndex;
         switch (operation) {
             case PURCHASE_SEATS, HOLD_SEATS -> drawSeats(call, samplers);
             case RELEASE_HOLD, CHECKOUT_HOLD -> setSubject(call, holdPool.pollFirst());
@@ -132,10 +141,11 @@ final class CallSampler {
     }
 
     /** Without a predecessor, the call names no hold or order, and must be rejected. */
-    private static void setSubject(CallRecord call, @Nullable CallRecord predecessor) {
+    private static void setSubject(PendingCall call, @Nullable CallRecord predecessor) {
         if (predecessor != null) {
             boolean isTransfer = predecessor.operation == Operation.TRANSFER_ORDER;
             call.eventIndex = predecessor.eventIndex;
+            call.holdExpiresAtUs = predecessor.expiresAtMs * 1_000L;
             call.subjectId = isTransfer ? predecessor.subjectId : predecessor.resultValue;
             call.fanIndex = isTransfer ? predecessor.recipientIndex : predecessor.fanIndex;
         }

@@ -15,20 +15,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The generator of this process, for one run. */
 public final class LocalGenerator implements Generator, AutoCloseable {
+    private final ClusterFile cluster;
     private final Dataset dataset;
+    private final EventOpenings openings;
     private final ClientGroup clients;
     private final List<Worker> workers = new ArrayList<>();
     private final Violations violations = new Violations();
     private final StealMeter stealMeter = new StealMeter(StealMeter.KERNEL_STATISTICS_FILE);
     private volatile FaultPeriod faultPeriod = FaultPeriod.NONE;
     private @Nullable RunClock clock;
+    private CompletableFuture<Void> eventCreation = CompletableFuture.completedFuture(null);
 
     public LocalGenerator(ClusterFile cluster, RunPlan plan, GeneratorShare share) {
+        this.cluster = cluster;
         dataset = new Dataset(plan);
+        openings = new EventOpenings(dataset);
         clients = new ClientGroup(cluster, dataset, share);
         SplittableRandom seeds = new SplittableRandom(plan.seed());
         for (int index = 0; index < share.generatorIndex(); index++) {
@@ -51,6 +57,8 @@ public final class LocalGenerator implements Generator, AutoCloseable {
         double hotRateFactor = plan.workload().client().hotCallsUseHttp() ? 0.2 : 1;
         Workload workload = WorkloadFile.copyOf(plan.workload())
                 .setValue("fault.action", "NONE")
+                .setValue("hot.events.addedEvents", List.of())
+                .setValue("background.events.addedEvents", List.of())
                 .setValue("phases", List.of(new Workload.Phase(plan.workload().warmUpSeconds(), hotRateFactor, 1)))
                 .parseWorkload();
         RunPlan stubPlan = RunPlan.createWithFreshIds(workload, plan.seed());
@@ -69,7 +77,8 @@ public final class LocalGenerator implements Generator, AutoCloseable {
     public void startRun(RunClock runClock) {
         clock = runClock;
         TicketingCalls calls = new TicketingCalls(dataset, runClock.startWallMs(), violations);
-        RunContext context = new RunContext(dataset, runClock, calls, violations, () -> faultPeriod);
+        RunContext context = new RunContext(dataset, runClock, openings, calls, violations, () -> faultPeriod);
+        eventCreation = openings.createAddedEvents(cluster, context);
         workers.forEach(worker -> worker.startSending(context));
     }
 
@@ -93,6 +102,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
     @Override
     public void collectResult(RunResult result) {
         workers.forEach(worker -> worker.completion.join());
+        eventCreation.join();
         clients.close();
         for (Worker worker : workers) {
             result.measurements.mergeFrom(worker.measurements);

@@ -2,6 +2,7 @@ package io.hotshard.bench.generator;
 
 import io.hotshard.api.Result;
 import io.hotshard.bench.history.CallRecord;
+import io.hotshard.bench.history.Status;
 import io.hotshard.bench.workload.Operation;
 import io.hotshard.bench.workload.Traffic.FollowUp;
 import io.hotshard.client.core.CallCallback;
@@ -14,6 +15,8 @@ final class PendingCall extends CallRecord implements CallCallback<Result<?>> {
     final TrafficSender sender;
     final List<FollowUp> followUps;
     long scheduledUs;
+    /** The expiry of the hold that the call names, or 0. */
+    long holdExpiresAtUs;
     /** The client of the latest attempt, among those of sender. */
     int clientIndex;
     /** The other call with the same request ID. */
@@ -42,5 +45,12 @@ final class PendingCall extends CallRecord implements CallCallback<Result<?>> {
     @Override
     public void handleError(CallException error) {
         sender.handleError(this, error);
+    }
+
+    /** Returns whether the call is a checkout that was scheduled while its hold was live, and was shed or executed too late. */
+    boolean isFailedCheckout() {
+        return operation == Operation.CHECKOUT_HOLD
+                && scheduledUs < holdExpiresAtUs
+                && (!status.isResult() || status == Status.HOLD_NOT_FOUND);
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 record RunContext(
         Dataset dataset,
         RunClock clock,
+        EventOpenings openings,
         TicketingCalls calls,
         Violations violations,
         Supplier<FaultPeriod> faultPeriod) {}

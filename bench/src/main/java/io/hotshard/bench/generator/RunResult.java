@@ -34,7 +34,8 @@ public final class RunResult implements AutoCloseable {
         output.writeInt(generatorCount);
         output.writeInt(threadCount);
         measurements.writeTo(output);
-        measurements.getWalletShardTimes().writeTo(output);
+        measurements.getSalesByEvent().writeTo(output);
+        measurements.getSalesByWalletShard().writeTo(output);
         violations.writeTo(output);
         history.writeTo(output);
     }
@@ -61,7 +62,8 @@ public final class RunResult implements AutoCloseable {
         threadCount += input.readInt();
         measurements.mergeFrom(input, version == FIRST_RELEASE_VERSION);
         if (version == FORMAT_VERSION) {
-            measurements.getWalletShardTimes().mergeFrom(input);
+            measurements.getSalesByEvent().mergeFrom(input);
+            measurements.getSalesByWalletShard().mergeFrom(input);
         }
         violations.mergeFrom(input);
     }

@@ -3,6 +3,7 @@ package io.hotshard.bench.generator;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.bench.history.CallRecord;
 import io.hotshard.bench.history.CallSubmitter;
 import io.hotshard.bench.history.History;
 import io.hotshard.bench.history.Status;
@@ -83,10 +84,12 @@ final class TrafficSender {
             if (delayedCall != null && delayedCall.scheduledUs <= Math.min(nowUs, arrivalUs)) {
                 sendCall(delayedCalls.remove(), nowUs);
             } else if (arrivalUs <= nowUs) {
-                PendingCall call = sampler.drawCall(this);
-                call.scheduledUs = arrivalUs;
+                PendingCall call = sampler.drawCall(this, context.openings(), arrivalUs);
                 schedule.advanceArrival();
-                sendCall(call, nowUs);
+                if (call != null) {
+                    call.scheduledUs = arrivalUs;
+                    sendCall(call, nowUs);
+                }
             } else {
                 return false;
             }
@@ -212,13 +215,18 @@ final class TrafficSender {
     }
 
     private void measureCall(PendingCall call, long nowUs) {
-        boolean isHotOrder = isHot && call.isOk() && call.operation.createsOrder();
+        boolean isHotOrder = isHot && call.isPaidOrder();
         boolean isCrossShard = isHotOrder && context.calls().isCrossShard(call, directory);
         if (isHotOrder) {
             measureClientGap(call.clientIndex, nowUs);
-            measurements
-                    .getWalletShardTimes()
-                    .recordPaidOrder(context.calls().findWalletShardId(call, directory), nowUs);
+        }
+        if (isHot && call.eventIndex != CallRecord.NONE && call.fanIndex != CallRecord.NONE) {
+            measurements.recordSale(
+                    call,
+                    context.calls().findWalletShardId(call, directory),
+                    call.isFailedCheckout(),
+                    call.scheduledUs,
+                    nowUs);
         }
         FaultPeriod fault = context.faultPeriod().get();
         if (!fault.pausedShardIds().isEmpty() && isHot && call.operation == Operation.PURCHASE_SEATS) {

@@ -57,7 +57,7 @@ final class Worker {
             if (traffic.rate() > 0) {
                 ArrivalSchedule schedule =
                         new ArrivalSchedule(workload.phases(), isHot, traffic.rate() * rateShare, random.split());
-                CallSampler sampler = new CallSampler(dataset, isHot, distributions, random.split());
+                CallSampler sampler = new CallSampler(dataset, isHot, rateShare, distributions, random.split());
                 expectedRecordCount += estimateRecordCount(workload, isHot, rateShare);
                 senderFactories.add(
                         context -> new TrafficSender(context, isHot, loop, schedule, sampler, measurements, history));

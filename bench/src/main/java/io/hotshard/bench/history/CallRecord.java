@@ -53,6 +53,10 @@ public class CallRecord {
         return status == Status.OK;
     }
 
+    public final boolean isPaidOrder() {
+        return isOk() && operation.createsOrder();
+    }
+
     public final boolean hasSameResult(CallRecord other) {
         return status == other.status
                 && firstSeat == other.firstSeat

@@ -16,6 +16,9 @@ import java.util.List;
 
 /** The counts and latencies of one generator thread, or the sum of several. Recording rarely allocates. */
 public final class Measurements {
+    /** Only this many of the most popular hot events have their own figures. */
+    static final int MAX_MEASURED_EVENT_COUNT = 100;
+
     private static final int OPERATION_COUNT = Operation.values().length;
 
     private final List<Tally> allTallies = new ArrayList<>();
@@ -33,11 +36,13 @@ public final class Measurements {
     private final BitSet backlogMilliseconds;
 
     private final ShardLatencies shardLatencies = new ShardLatencies();
-    private final WalletShardTimes walletShardTimes = new WalletShardTimes();
+    private final GroupedSales salesByEvent;
+    private final GroupedSales salesByWalletShard = new GroupedSales(1);
     private String firstError = "";
 
     public Measurements(int durationSeconds) {
         windows = new Tally[durationSeconds + 1];
+        salesByEvent = new GroupedSales(windows.length);
         for (int second = 0; second < windows.length; second++) {
             windows[second] = addTally(Tally.createPeriodTally());
         }
@@ -109,6 +114,14 @@ public final class Measurements {
         }
     }
 
+    /** Also counts a hot call for its event and for the shard of its fan's wallet. */
+    public void recordSale(CallRecord call, int walletShardId, boolean isFailedCheckout, long scheduledUs, long nowUs) {
+        if (call.eventIndex < MAX_MEASURED_EVENT_COUNT) {
+            salesByEvent.recordCall(call.eventIndex, call, isFailedCheckout, scheduledUs, nowUs);
+        }
+        salesByWalletShard.recordCall(walletShardId, call, isFailedCheckout, scheduledUs, nowUs);
+    }
+
     /** Also counts a hot purchase that was scheduled while a wallet shard was paused in its fan's group. */
     public void recordPurchaseInPause(CallRecord call, boolean isWalletPaused, long latencyUs) {
         Tally group = getWalletTally(isWalletPaused);
@@ -149,8 +162,14 @@ public final class Measurements {
         return shardLatencies;
     }
 
-    public WalletShardTimes getWalletShardTimes() {
-        return walletShardTimes;
+    /** The keys are event indexes, and each second has a window. */
+    public GroupedSales getSalesByEvent() {
+        return salesByEvent;
+    }
+
+    /** The keys are shard IDs, and the run is one window. */
+    public GroupedSales getSalesByWalletShard() {
+        return salesByWalletShard;
     }
 
     Tally getFunctionTally(boolean isHot, Operation operation) {
@@ -177,7 +196,8 @@ public final class Measurements {
         paidMilliseconds.or(other.paidMilliseconds);
         backlogMilliseconds.or(other.backlogMilliseconds);
         shardLatencies.mergeFrom(other.shardLatencies);
-        walletShardTimes.mergeFrom(other.walletShardTimes);
+        salesByEvent.mergeFrom(other.salesByEvent);
+        salesByWalletShard.mergeFrom(other.salesByWalletShard);
     }
 
     public void writeTo(DataOutput output) throws IOException {
@@ -187,7 +207,7 @@ public final class Measurements {
             tally.writeTo(output);
         }
         for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
-            WalletShardTimes.writeBits(bits, output);
+            writeBits(bits, output);
         }
     }
 
@@ -202,8 +222,20 @@ public final class Measurements {
             tally.mergeFrom(input, isFirstRelease);
         }
         for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
-            bits.or(WalletShardTimes.readBits(input));
+            bits.or(readBits(input));
         }
+    }
+
+    static void writeBits(BitSet bits, DataOutput output) throws IOException {
+        byte[] bytes = bits.toByteArray();
+        output.writeInt(bytes.length);
+        output.write(bytes);
+    }
+
+    static BitSet readBits(DataInput input) throws IOException {
+        byte[] bytes = new byte[input.readInt()];
+        input.readFully(bytes);
+        return BitSet.valueOf(bytes);
     }
 
     private Tally addTally(Tally tally) {

@@ -17,6 +17,8 @@ public record Report(
         List<String> violations,
         List<String> invalidReasons,
         HotEvent hotEvent,
+        List<EventSales> hotEvents,
+        List<WalletShardSales> walletShards,
         Background background,
         LatencyMs sendLagMs,
         AuditCounts audit,
@@ -57,6 +59,27 @@ public record Report(
             LatencyMs latencyMs,
             LatencyMs paidLatencyMs,
             LatencyMs rejectedLatencyMs) {}
+
+    /**
+     * The hot calls of one event or wallet shard.
+     *
+     * @param errorCount the calls that were shed or unanswered
+     * @param failedCheckoutCount the checkouts of live holds that were shed, unanswered or executed after the expiry
+     * @param maxGapMs the longest time without a paid order, from the opening to the end of the run
+     */
+    public record Sales(
+            long resultCount,
+            long paidOrderCount,
+            long errorCount,
+            long failedCheckoutCount,
+            double paidP50Ms,
+            double paidP99Ms,
+            int maxGapMs) {}
+
+    public record EventSales(
+            long eventId, int openingSecond, boolean added, Sales sales, List<Long> paidP99MsBySecond) {}
+
+    public record WalletShardSales(int shardId, Sales sales) {}
 
     public record Background(
             long transactionsPerSecond, double writeSuccessFraction, double refusedFraction, LatencyMs latencyMs) {}
@@ -143,6 +166,8 @@ public record Report(
                 searchViolations,
                 searchReasons,
                 hotEvent,
+                hotEvents,
+                walletShards,
                 background,
                 sendLagMs,
                 audit,

@@ -4,6 +4,7 @@ import io.hotshard.bench.history.Status;
 import io.hotshard.bench.measurement.Report.LatencyMs;
 import io.hotshard.bench.measurement.Tally.Counter;
 import io.hotshard.bench.measurement.Tally.Latency;
+import io.hotshard.bench.workload.Dataset;
 import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.Operation;
 import io.hotshard.bench.workload.RunPlan;
@@ -13,6 +14,8 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,8 @@ public final class ReportBuilder {
                 violations,
                 invalidReasons,
                 summarizeHotEvent(),
+                summarizeHotEvents(),
+                summarizeWalletShards(),
                 summarizeBackground(),
                 summarizeLatency(total, Latency.SEND_LAG, findWorstP99(Latency.SEND_LAG, false)),
                 audit,
@@ -77,7 +82,9 @@ public final class ReportBuilder {
     public List<String> findInvalidReasons() {
         List<String> reasons = new ArrayList<>();
         long errorCount = total.getCount(Counter.HOT_ERRORS) + total.getCount(Counter.BACKGROUND_ERRORS);
-        if (errorCount > 0 && !workload.allowRefusals()) {
+        long resultCount = total.getCount(Counter.HOT_RESULTS) + total.getCount(Counter.BACKGROUND_RESULTS);
+        if (divideCounts(errorCount, errorCount + resultCount) > workload.maxRefusedFraction()
+                && !workload.allowRefusals()) {
             reasons.add(
                     errorCount + " requests were shed or unanswered, for example with " + measurements.getFirstError());
         }
@@ -108,6 +115,55 @@ public final class ReportBuilder {
                 summarizePeriod(Latency.REJECTED, false));
     }
 
+    public List<Report.EventSales> summarizeHotEvents() {
+        Dataset dataset = new Dataset(plan);
+        GroupedSales events = measurements.getSalesByEvent();
+        return IntStream.range(0, Math.min(dataset.getHotEventCount(), Measurements.MAX_MEASURED_EVENT_COUNT))
+                .mapToObj(index -> new Report.EventSales(
+                        dataset.getEventId(index),
+                        dataset.getOpeningSecond(index),
+                        dataset.isAdded(index),
+                        summarizeSales(
+                                events,
+                                index,
+                                dataset.getOpeningSecond(index),
+                                second -> !fault.overlapsSecond(second)),
+                        IntStream.range(0, durationSeconds)
+                                .mapToObj(second -> Math.round(events.mergeWindows(index, other -> other == second)
+                                        .getPaidPercentileMs(99)))
+                                .toList()))
+                .toList();
+    }
+
+    public List<Report.WalletShardSales> summarizeWalletShards() {
+        GroupedSales shards = measurements.getSalesByWalletShard();
+        return shards.listKeys().stream()
+                .map(shardId -> new Report.WalletShardSales(shardId, summarizeSales(shards, shardId, 0, _ -> true)))
+                .toList();
+    }
+
+    private Report.Sales summarizeSales(GroupedSales groups, int key, int openingSecond, IntPredicate isSteadyWindow) {
+        SalesTally sum = groups.mergeWindows(key, _ -> true);
+        SalesTally steadySum = groups.mergeWindows(key, isSteadyWindow);
+        return new Report.Sales(
+                sum.getResultCount(),
+                sum.getPaidOrderCount(),
+                sum.getErrorCount(),
+                sum.getFailedCheckoutCount(),
+                steadySum.getPaidPercentileMs(50),
+                steadySum.getPaidPercentileMs(99),
+                groups.findLongestGapMs(key, openingSecond * 1_000, durationSeconds * 1_000));
+    }
+
+    private Map<Integer, Integer> findWalletShardGapsMs(int fromMs) {
+        GroupedSales shards = measurements.getSalesByWalletShard();
+        Map<Integer, Integer> gapsMs = new TreeMap<>();
+        shards.listKeys()
+                .forEach(shardId ->
+                        gapsMs.put(shardId, shards.findLongestGapMs(shardId, fromMs, durationSeconds * 1_000)));
+        return gapsMs;
+    }
+
     private Report.Background summarizeBackground() {
         return new Report.Background(
                 computeRate(Counter.BACKGROUND_RESULTS),
@@ -132,7 +188,7 @@ public final class ReportBuilder {
                 fault.queuedRequestCount(),
                 fault.retriedRequestCount(),
                 measurements.getPaidMilliseconds().nextSetBit(faultMs + 1) < 0 ? -1 : outage.getLengthMs(),
-                measurements.getWalletShardTimes().findLongestGapsMs(faultMs, durationSeconds * 1_000),
+                findWalletShardGapsMs(faultMs),
                 lastBacklogMs - faultMs,
                 Math.max(0, lastBacklogMs - outage.endMs()),
                 measurements.getPaidMilliseconds().length() - 1,

@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
 
 /** Counters and histograms of microseconds, both indexed by enum constants. Tallies of one shape can be merged. */
@@ -123,7 +124,7 @@ public final class Tally {
         }
     }
 
-    static void writeHistogram(Histogram histogram, DataOutput output) throws IOException {
+    static void writeHistogram(AbstractHistogram histogram, DataOutput output) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
         int length = histogram.encodeIntoByteBuffer(buffer);
         output.writeInt(length);

@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The three steps of a benchmark against one cluster: load, run and audit. */
@@ -96,7 +97,9 @@ public final class Benchmark {
                 Locale.ROOT,
                 "Loading %,d wallets and %,d events; the hot event is event:%d; seed=%d%n",
                 dataset.getFanCount(),
-                dataset.getEventCount(),
+                IntStream.range(0, dataset.getEventCount())
+                        .filter(index -> !dataset.isAdded(index))
+                        .count(),
                 plan.hotEventId(),
                 plan.seed());
         try (HotshardClient client = HotshardClient.connect(cluster, BULK_OPTIONS)) {

@@ -30,7 +30,7 @@ public final class CoordinatorConnection implements Closeable {
         PARTICIPANT
     }
 
-    private static final int PROTOCOL_VERSION = 3;
+    private static final int PROTOCOL_VERSION = 4;
     private static final Duration CONNECT_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int HANDSHAKE_TIMEOUT_MS = 5_000;
     /** Longer than a warm-up, and than a generator's wait for its last replies. */

@@ -44,7 +44,9 @@ final class Loader {
     /** Throws IllegalArgumentException, before it creates any wallet, if an event exists already. */
     void loadDataset() {
         for (int eventIndex = 0; eventIndex < dataset.getEventCount(); eventIndex++) {
-            loadEvent(eventIndex);
+            if (!dataset.isAdded(eventIndex)) {
+                loadEvent(eventIndex);
+            }
             if (eventIndex == 0) {
                 pipeline.waitUntilDrained();
             }

@@ -24,6 +24,7 @@ public final class Dataset {
     private final Workload workload;
     private final int hotEventCount;
     private final int[] seatCounts;
+    private final double[] scheduledRates;
     private final long solventFanCount;
 
     public Dataset(RunPlan plan) {
@@ -31,8 +32,9 @@ public final class Dataset {
         workload = plan.workload();
         hotEventCount = workload.hot().events().count();
         seatCounts = new int[hotEventCount + workload.background().events().count()];
-        computeSeatCounts(true, 0);
-        computeSeatCounts(false, hotEventCount);
+        scheduledRates = new double[seatCounts.length];
+        computeEventSizes(true, 0);
+        computeEventSizes(false, hotEventCount);
         solventFanCount = Math.round(getFanCount() * (1 - workload.fans().insolventFraction()));
     }
 
@@ -81,6 +83,22 @@ public final class Dataset {
         return workload.getTraffic(eventIndex < hotEventCount).events();
     }
 
+    /** Returns the second of the run from which the event gets calls. */
+    public int getOpeningSecond(int eventIndex) {
+        return (int)
+                (getEventSettings(eventIndex).getStartFraction(getRank(eventIndex)) * workload.getDurationSeconds());
+    }
+
+    /** Returns whether the event is created during the run. */
+    public boolean isAdded(int eventIndex) {
+        return getEventSettings(eventIndex).findAddedEvent(getRank(eventIndex)).isPresent();
+    }
+
+    /** Returns the event's scheduled calls per second once it is open, at a rate factor of 1. */
+    public double getScheduledRate(int eventIndex) {
+        return scheduledRates[eventIndex];
+    }
+
     public int getSeatCount(int eventIndex) {
         return seatCounts[eventIndex];
     }
@@ -121,7 +139,11 @@ public final class Dataset {
         return sections;
     }
 
-    private void computeSeatCounts(boolean isHot, int firstEventIndex) {
+    private int getRank(int eventIndex) {
+        return eventIndex < hotEventCount ? eventIndex : eventIndex - hotEventCount;
+    }
+
+    private void computeEventSizes(boolean isHot, int firstEventIndex) {
         Traffic traffic = workload.getTraffic(isHot);
         double seatsPerCall = traffic.calls().stream()
                 .filter(call -> call.function().takesSeats())
@@ -137,6 +159,7 @@ public final class Dataset {
             int maxRowCount = TicketingLimits.MAX_SEATS_PER_EVENT / events.seatsPerRow();
             int rowCount = Math.min(maxRowCount, Math.ceilDiv((int) seatCount, events.seatsPerRow()));
             seatCounts[firstEventIndex + rank] = rowCount * events.seatsPerRow();
+            scheduledRates[firstEventIndex + rank] = traffic.rate() * shares[rank];
         }
     }
 

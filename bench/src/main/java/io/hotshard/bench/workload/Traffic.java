@@ -5,10 +5,19 @@ import static io.hotshard.bench.workload.Ranges.requireRange;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.hotshard.ticketing.TicketingLimits;
 import java.util.List;
+import java.util.Optional;
 
 /** One class of traffic, hot or background: its events, its rate of scheduled calls per second, and its mix. */
-public record Traffic(double rate, int connections, int maxRequestIdAgeMs, Events events, List<CallType> calls) {
+public record Traffic(
+        double rate,
+        int connections,
+        int maxRequestIdAgeMs,
+        Events events,
+        RepeatedFans repeatedFans,
+        List<CallType> calls) {
     public static final int MAX_QUANTITY = 16;
+
+    private static final double MAX_START_FRACTION = 0.99;
 
     public Traffic {
         requireRange("rate", rate, 0, 1e9);
@@ -39,8 +48,23 @@ public record Traffic(double rate, int connections, int maxRequestIdAgeMs, Event
                 || followUps.stream().anyMatch(followUp -> freesSeats(followUp.function(), followUp.followUps()));
     }
 
-    /** Events chosen with Zipf exponent skew. A seatCount of 0 sizes each event so that it cannot sell out. */
-    public record Events(int count, double skew, int seatCount, int seatsPerRow, long priceCents, int holdTimeoutMs) {
+    /**
+     * Events chosen with Zipf exponent skew. A seatCount of 0 sizes each event so that it cannot sell out.
+     *
+     * @param waveStartFractions the fractions of the run's duration at which the events open, in rotation by rank
+     */
+    public record Events(
+            int count,
+            double skew,
+            int seatCount,
+            int seatsPerRow,
+            long priceCents,
+            int holdTimeoutMs,
+            List<Double> waveStartFractions,
+            List<AddedEvent> addedEvents) {
+        /** The seats of an added event fit in one createEvent call. */
+        private static final int MAX_ADDED_SEAT_COUNT = 1_000_000;
+
         public Events {
             requireRange("count", count, 0, 10_000_000);
             requireRange("skew", skew, 0, 10);
@@ -52,6 +76,38 @@ public record Traffic(double rate, int connections, int maxRequestIdAgeMs, Event
                 throw new IllegalArgumentException(
                         "seatCount=" + seatCount + " is not a multiple of seatsPerRow=" + seatsPerRow);
             }
+            requireRange("number of waveStartFractions", waveStartFractions.size(), 1, 1_000);
+            waveStartFractions.forEach(
+                    fraction -> requireRange("waveStartFractions[]", fraction, 0, MAX_START_FRACTION));
+            for (AddedEvent event : addedEvents) {
+                requireRange("addedEvents[].rank", event.rank(), 1, count - 1);
+                requireRange("seatCount with addedEvents", seatCount, 1, MAX_ADDED_SEAT_COUNT);
+            }
+        }
+
+        Optional<AddedEvent> findAddedEvent(int rank) {
+            return addedEvents.stream().filter(event -> event.rank() == rank).findFirst();
+        }
+
+        double getStartFraction(int rank) {
+            return findAddedEvent(rank)
+                    .map(AddedEvent::startFraction)
+                    .orElse(waveStartFractions.get(rank % waveStartFractions.size()));
+        }
+    }
+
+    /** An event that is neither loaded nor isolated, and opens at startFraction of the run's duration. */
+    public record AddedEvent(int rank, double startFraction) {
+        public AddedEvent {
+            requireRange("startFraction", startFraction, 0, MAX_START_FRACTION);
+        }
+    }
+
+    /** This fraction of the scheduled calls takes the fan of another call of about the last windowMs. */
+    public record RepeatedFans(double fraction, int windowMs) {
+        public RepeatedFans {
+            requireRange("fraction", fraction, 0, 0.99);
+            requireRange("windowMs", windowMs, 1, 60_000);
         }
     }
 

@@ -19,6 +19,7 @@ public record Workload(
         boolean restartAfterLoad,
         boolean expectSellOut,
         boolean allowRefusals,
+        double maxRefusedFraction,
         int retrySampleSize,
         int recordedReadInterval,
         int warmUpSeconds,
@@ -32,6 +33,7 @@ public record Workload(
         int durationSeconds = sumDurations(phases);
         requireRange("sum of phases[].durationSeconds", durationSeconds, 1, MAX_DURATION_SECONDS);
         requireRange("hot.events.count", hot.events().count(), 1, Integer.MAX_VALUE);
+        requireRange("maxRefusedFraction", maxRefusedFraction, 0, 1);
         requireRange("retrySampleSize", retrySampleSize, 0, Integer.MAX_VALUE);
         requireRange("recordedReadInterval", recordedReadInterval, 1, Integer.MAX_VALUE);
         requireRange("warmUpSeconds", warmUpSeconds, 0, 60);

@@ -18,6 +18,7 @@ public final class WorkloadFile {
             "onsale",
             "churn",
             "double-churn",
+            "tour",
             "sellout",
             "sales",
             "overload",

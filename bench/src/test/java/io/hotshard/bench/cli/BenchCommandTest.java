@@ -125,6 +125,22 @@ class BenchCommandTest {
     }
 
     @Test
+    void tourOpensEventsInWavesAndReportsEachOfThem() throws IOException {
+        JsonNode report = runBench(0, "tour --duration 5 --dates 6 --set hot.events.waveStartFractions=[0,0.2,0.4]");
+
+        JsonNode events = report.get("hotEvents");
+        assertEquals(List.of("0", "1", "2", "1", "1", "2"), events.findValuesAsText("openingSecond"));
+        assertEquals(0, events.at("/2/paidP99MsBySecond/1").asInt(), "the latency before the opening");
+        for (JsonNode groups : List.of(events, report.get("walletShards"))) {
+            assertEquals(
+                    report.at("/hotEvent/paidOrderCount").asLong(),
+                    groups.findValues("paidOrderCount").stream()
+                            .mapToLong(JsonNode::asLong)
+                            .sum());
+        }
+    }
+
+    @Test
     void reportsTheLagOfTheChangeFeed() throws IOException {
         JsonNode lag = runBench(0, "churn --duration 1 --changes").get("changeFeedLag");
         assertTrue(lag.get("changeCount").asLong() > 0, lag.toString());

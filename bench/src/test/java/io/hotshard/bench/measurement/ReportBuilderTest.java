@@ -38,6 +38,28 @@ class ReportBuilderTest {
     }
 
     @Test
+    void showsEventAndWalletShardThatHaveStopped() {
+        CallRecord order = new CallRecord(Operation.CHECKOUT_HOLD);
+        for (long timeUs = 0; timeUs < DURATION_SECONDS * 1_000_000L; timeUs += 100_000) {
+            for (int index = 0; index < 2; index++) {
+                boolean isStopped = index == 1 && timeUs > 4_000_000;
+                order.eventIndex = index;
+                order.status = isStopped ? Status.REFUSED : Status.OK;
+                measurements.recordSale(order, 7 + index, isStopped, timeUs - 10_000, timeUs);
+            }
+        }
+        Report report = buildReport("tour");
+
+        Report.Sales stopped = report.hotEvents().get(1).sales();
+        assertEquals(new Report.Sales(41, 41, 19, 19, stopped.paidP99Ms(), stopped.paidP99Ms(), 2_000), stopped);
+        assertEquals(10, stopped.paidP99Ms(), 0.6);
+        assertEquals(
+                new Report.WalletShardSales(8, stopped), report.walletShards().getLast());
+        assertEquals(100, report.hotEvents().getFirst().sales().maxGapMs());
+        assertEquals(5_000, report.hotEvents().get(2).sales().maxGapMs(), "an event that opens at 1 s and never sells");
+    }
+
+    @Test
     void assignsEachCallToPhaseOfItsAnswer() {
         recordCall(Operation.PURCHASE_SEATS, Status.OK, 100, 108);
         recordCall(Operation.PURCHASE_SEATS, Status.OK, 1_990, 2_010);
