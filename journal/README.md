@@ -107,6 +107,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Figures of the release b3c411d](measurements/release-b3c411d.md)
 - [The cost of the fixes between a1e7bf5d and b781a51f](measurements/release-b781a51f.md)
 - [Independent tests of cancellations and request identity](measurements/request-tests.md)
+- [Are the changed tests as strict as before?](measurements/review-of-changed-tests.md)
 - [Runs on rented machines](measurements/scale-runs.md)
 - [The on-sale on eight two-core servers](measurements/small-cluster.md)
 - [The slow seconds of `churn`](measurements/tail-latency.md)
@@ -330,6 +331,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
+- [A reused request ID with a negated `long` got the first result](bugs/requests/fingerprint-of-negated-word.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
 - [`HIGH` calls of a large crowd waited for credit and for answers](bugs/requests/high-priority-latency.md)
 - [A shard recovered late from an overload of slow `HIGH` calls](bugs/requests/high-priority-overload.md)

@@ -39,8 +39,11 @@ public final class Fingerprints {
         return byteCount;
     }
 
+    /** A signed product would map bits and -bits to values that differ only in their lowest bits. */
     private static long multiplyAndFold(long bits) {
-        return Math.multiplyHigh(bits, MULTIPLIER) ^ (bits * MULTIPLIER);
+        // Math.unsignedMultiplyHigh, which Java 17 lacks, for a MULTIPLIER whose sign bit is set.
+        long highBits = Math.multiplyHigh(bits, MULTIPLIER) + (bits + (bits >> (Long.SIZE - 1) & MULTIPLIER));
+        return highBits ^ (bits * MULTIPLIER);
     }
 
     private static long readPartialWord(byte[] bytes, int offset, int byteCount) {

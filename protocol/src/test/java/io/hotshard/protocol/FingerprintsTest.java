@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.protocol.legacy.LegacyFingerprints;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -31,6 +33,25 @@ final class FingerprintsTest {
     }
 
     @Test
+    void distinguishesAllArraysOfSmallSignedLongs() {
+        Set<Long> fingerprints = new HashSet<>();
+        for (int functionId = 0; functionId < 8; functionId++) {
+            for (long first = -40; first <= 40; first++) {
+                for (long second = -40; second <= 40; second++) {
+                    byte[] arguments = ByteBuffer.allocate(3 * Long.BYTES)
+                            .order(ByteOrder.LITTLE_ENDIAN)
+                            .putLong(first)
+                            .putLong(second)
+                            .putLong(-1)
+                            .array();
+                    long fingerprint = Fingerprints.computeFingerprint(functionId, arguments, 0, arguments.length);
+                    assertTrue(fingerprints.add(fingerprint), "first=" + first + " second=" + second);
+                }
+            }
+        }
+    }
+
+    @Test
     void ignoresTrailingZerosAndSurroundingBytes() {
         for (int length = 0; length <= DIGITS.length; length++) {
             byte[] frame = new byte[length + 4];
@@ -46,7 +67,7 @@ final class FingerprintsTest {
 
     @Test
     void keepsStoredFormats() {
-        assertEquals(0xA21A1BE9A3D6CB41L, Fingerprints.computeFingerprint(7, DIGITS, 0, DIGITS.length));
+        assertEquals(0xA8A862AD706221CDL, Fingerprints.computeFingerprint(7, DIGITS, 0, DIGITS.length));
         assertEquals(0xCBF439A67DCBBDE4L, LegacyFingerprints.computeFingerprint(7, DIGITS));
     }
 }

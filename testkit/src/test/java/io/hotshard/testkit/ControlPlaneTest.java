@@ -36,13 +36,29 @@ class ControlPlaneTest {
     void leavesABalancedClusterAndAQuickRestartAlone() {
         try (ControlledCluster test = startCluster(6, 0)) {
             test.getNode(2).crashProcess(false);
-            test.events.runFor(18_000);
+            assertKeepsDataReplicas(test, 18_000);
             test.getNode(2).startProcess();
-            test.events.runFor(40_000);
+            assertKeepsDataReplicas(test, 20_000);
+            long version = test.getState().getVersion();
+            test.events.runFor(20_000);
 
+            assertEquals(version, test.getState().getVersion(), "version after the arbiters have left");
             assertEquals(
                     ControlledCluster.listMembers(test.cluster.getInitialState()),
                     ControlledCluster.listMembers(test.getState()));
+        }
+    }
+
+    private static void assertKeepsDataReplicas(ControlledCluster test, int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+            test.events.runFor(100);
+            assertEquals(
+                    test.cluster.getInitialState().getShards().stream()
+                            .map(shard -> List.of(shard.getDataNodeIds(), shard.ranges()))
+                            .toList(),
+                    test.getState().getShards().stream()
+                            .map(shard -> List.of(shard.getDataNodeIds(), shard.ranges()))
+                            .toList());
         }
     }
 

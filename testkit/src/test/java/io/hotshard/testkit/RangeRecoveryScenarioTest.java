@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.codec.ByteWriter;
@@ -122,6 +123,21 @@ final class RangeRecoveryScenarioTest {
 
         assertEquals(List.of(range.withShardId(HOME)), getRanges(THIRD).lostArrivals());
         assertSingleOwner(THIRD, 1);
+    }
+
+    @Test
+    void recordsSchemasOfLostArrivalBeforeItsRows() {
+        Backup destination = copyShard(THIRD);
+        Catalog catalog = SchemaLineageTest.createCatalog(0, 1, 10L, 11L);
+        scenario.getHosts(HOME).forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog)));
+        incrementAt(HOME);
+        moveRange(HOME, THIRD);
+        network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD)
+                && frame.messages().stream().noneMatch(ClaimReport.class::isInstance));
+
+        recoverShards(destination);
+
+        assertEquals(catalog.getLineage(), scenario.getStatistics(THIRD).lineage());
     }
 
     @Test

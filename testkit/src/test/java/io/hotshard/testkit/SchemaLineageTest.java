@@ -184,7 +184,7 @@ final class SchemaLineageTest {
         shard.getHosts().forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog)));
     }
 
-    private static Catalog createCatalog(long firstVersion, long version, Long... schemaDigests) {
+    static Catalog createCatalog(long firstVersion, long version, Long... schemaDigests) {
         Catalog catalog = new Catalog(new CounterApplication(), version, FunctionMonitor.NONE);
         return catalog.withRelease(
                 "",

@@ -7,11 +7,13 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,25 @@ final class SeveralOwnersLoanTest {
     }
 
     @Test
+    void retainsNoFinishedCallOfItsGroupDuringOutageOfOtherOwner() {
+        holdFramesForThird();
+        DirectCall waitingCall = scenario.sendCall(INCREMENT, HOME, ownerCounter, thirdCounter);
+        WeakReference<DirectCall> finishedCall =
+                new WeakReference<>(scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(OWNER, 1)));
+        scenario.runForRoundTrip();
+        assertEquals(2, scenario.network.findSentSegments(Acquire.class).size(), "one acquire for each owner");
+        // The leader keeps an idle connection for 10 s, and later calls replace the finished one in its reusable
+        // buffers.
+        scenario.cluster.runFor(11_000);
+        borrowFreeRowsOfOwner();
+
+        System.gc();
+
+        assertFalse(waitingCall.isAnswered());
+        assertNull(finishedCall.get());
+    }
+
+    @Test
     void waitsForRowThatOneOwnerHasDeclined() {
         HeldFrames grants = scenario.network.holdFrames(frame ->
                 frame.isFromShardToShard(OWNER, THIRD) && !frame.messages().isEmpty());
@@ -140,6 +161,13 @@ final class SeveralOwnersLoanTest {
         assertEquals(
                 List.of(WARM_UP_CALL_COUNT + 1L, WARM_UP_CALL_COUNT + 1L),
                 scenario.sendCall(READ, HOME, ownerCounter, thirdCounter).awaitCounts());
+    }
+
+    private void borrowFreeRowsOfOwner() {
+        for (int key = 1; key <= WARM_UP_CALL_COUNT; key++) {
+            scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(OWNER, key))
+                    .awaitResult();
+        }
     }
 
     private HeldFrames holdFramesForThird() {

@@ -48,6 +48,7 @@ class PolicyTest {
                     shard.getDataNodeIds(),
                     model.state.getShard(shard.shardId()).getDataNodeIds());
         }
+        assertUnchanged(model);
     }
 
     @Test
