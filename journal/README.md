@@ -71,6 +71,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Shards whose histories disagree](design/shard-history.md)
 - [Shard time](design/shard-time.md)
 - [Buffers that all links share](design/shared-link-buffers.md)
+- [Relays that several hot shards share](design/shared-relays.md)
 - [The simulator and the history checker](design/simulator.md)
 - [Slow leaders hand over](design/slow-leaders.md)
 - [Stored formats across releases](design/stored-formats.md)

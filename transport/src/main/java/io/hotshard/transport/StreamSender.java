@@ -14,6 +14,9 @@ public final class StreamSender {
     /** The calls of each priority that may be sent before the first answer. */
     public static final int INITIAL_CREDIT = 1024;
 
+    /** A shorter interval of a receiver shows that packets are cheap, so its frames do not wait for those of other shards. */
+    public static final long MIN_SHARED_INTERVAL_NS = 4_000_000;
+
     /** After this long a burst or its answer may be lost, and another burst leaves. */
     static final long ANSWER_TIMEOUT_NS = 250_000_000;
 

@@ -114,6 +114,10 @@ final class DestinationTracker {
         return Math.max(nowNs + FAILOVER_DRAIN_NS, handoverEndNs) - nowNs;
     }
 
+    boolean isRelayed() {
+        return relay != null && relay.isReady();
+    }
+
     boolean hasReplica(int nodeId) {
         return leaderTracker.findNode(nodeId) != null;
     }
@@ -237,10 +241,6 @@ final class DestinationTracker {
         if (node == relay) {
             leaveFailedRelay(node, nowNs);
         }
-    }
-
-    private boolean isRelayed() {
-        return relay != null && relay.isReady();
     }
 
     private byte[] wrapIfRelayed(byte[] frame) {

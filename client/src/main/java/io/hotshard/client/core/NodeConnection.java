@@ -27,6 +27,8 @@ final class NodeConnection implements ReplicaNode {
     private static final long MIN_FRAME_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int PAUSE_TO_FRAME_AGE_RATIO = 50;
 
+    final SharedBursts sharedBursts = new SharedBursts();
+
     private final ConnectionPool pool;
     private final int nodeId;
     private Connector.@Nullable Connection connection;
@@ -204,6 +206,7 @@ final class NodeConnection implements ReplicaNode {
         FrameType type = Frames.getType(frame);
         if ((type == FrameType.REPLIES || type == FrameType.CHANGES) && ready) {
             failureCount = 0;
+            sharedBursts.recordAnswer();
             pool.handleReplies(this, frame);
         } else if (type == FrameType.RELAY && ready) {
             pool.handleRelayNotice(this, RelayFrame.decodeFrame(frame));

@@ -111,8 +111,9 @@ final class RoutingTable {
         }
         DestinationTracker tracker = route.getTracker();
         route.wakeTimeNs = route.poll(nowNs, previousSearchCount);
-        // No route is notified when a connection becomes ready.
-        route.nextPollTimeNs = tracker.awaitsConnection(nowNs) ? Long.MIN_VALUE : route.wakeTimeNs;
+        // No route is notified when a connection becomes ready, or carries the replies of another shard.
+        route.nextPollTimeNs =
+                tracker.awaitsConnection(nowNs) || route.awaitsSharedBurst() ? Long.MIN_VALUE : route.wakeTimeNs;
         searchCount += tracker.isSearching(nowNs) ? 1 : 0;
         if (tracker.isLeaderOverdue(nowNs)) {
             pool.refreshDirectory(nowNs);

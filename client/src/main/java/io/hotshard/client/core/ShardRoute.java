@@ -51,6 +51,7 @@ final class ShardRoute {
     private long lastBurstTimeNs;
     private long lastReplyTimeNs;
     private long lastAnswerTimeNs = Long.MIN_VALUE;
+    private boolean awaitsSharedBurst;
     private @Nullable NodeConnection lastDestination;
     /** When to take back the calls that former leaders have not answered. */
     private long reclaimTimeNs = Long.MAX_VALUE;
@@ -84,6 +85,11 @@ final class ShardRoute {
 
     RetryBudget getRetryBudget(PendingCall<?> call) {
         return retryBudgetsByPriority.get(call.getPriority().ordinal());
+    }
+
+    /** Returns whether the replies of any shard on the same connection can make a burst due earlier. */
+    boolean awaitsSharedBurst() {
+        return awaitsSharedBurst;
     }
 
     boolean hasCalls() {
@@ -179,14 +185,16 @@ final class ShardRoute {
             // A reclaimed export or bulk call has ended the use of a relay.
             return nowNs;
         }
-        if (getBurstTimeNs() <= nowNs) {
+        if (Math.max(getBurstTimeNs(), getSharedBurstTimeNs(leader, nowNs)) <= nowNs) {
             if (leader.getCalls().isExhausted()) {
                 leader.closeConnection("the call IDs are exhausted");
                 return nowNs;
             }
             sendBurst(leader, nowNs);
         }
-        long burstTimeNs = getBurstTimeNs();
+        long ownBurstTimeNs = getBurstTimeNs();
+        long burstTimeNs = Math.max(ownBurstTimeNs, getSharedBurstTimeNs(leader, nowNs));
+        awaitsSharedBurst = burstTimeNs > ownBurstTimeNs;
         wakeTimeNs = Math.min(wakeTimeNs, burstTimeNs > nowNs ? burstTimeNs : nowNs + UNWRITABLE_DELAY_NS);
         return Math.min(wakeTimeNs, reclaimTimeNs);
     }
@@ -213,6 +221,12 @@ final class ShardRoute {
         }
     }
 
+    private long getSharedBurstTimeNs(NodeConnection node, long nowNs) {
+        return tracker.isRelayed()
+                ? node.sharedBursts.getBurstTimeNs(stream.getStatus().intervalUs() * 1000L, nowNs)
+                : Long.MIN_VALUE;
+    }
+
     private long getBurstTimeNs() {
         int sendableCount =
                 countSendableCalls(Priority.HIGH) + countSendableCalls(Priority.NORMAL) + overdueCalls.size();
@@ -234,6 +248,9 @@ final class ShardRoute {
             return;
         }
         lastBurstTimeNs = nowNs;
+        if (tracker.isRelayed()) {
+            leader.sharedBursts.recordBurst(shardId, nowNs);
+        }
         stream.beginBurst(nowNs);
         sendOverdueCalls(leader, nowNs);
         for (Priority priority : PRIORITIES) {

@@ -58,6 +58,7 @@ final class LeaderEndpoint {
         Shard shard = ensureShard(calls.shardId());
         if (!CallFrame.isProbe(calls.payload())) {
             lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
+            linkRelays.recordCalls(calls.shardId(), nowNs);
             if (calls.kind() == Kind.CALLS && shard.pauses.recordFrame(relayNodeId, calls.crowdLoad() > 0, nowNs)) {
                 context.sendFrame(relayNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
             }

@@ -137,11 +137,11 @@ final class LinkRelay {
                 // The path that has just worked is the best one for the answer.
                 intermediaries.setNodeId(routed.sourceNodeId(), senderNodeId, nowNs);
             }
-            ownerFrameCount += routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 0 ? 1 : 0;
+            ownerFrameCount += routed.startsAtBusyNode() ? 1 : 0;
             if (routed.targetNodeId() == context.nodeId) {
                 deliverFrame(senderNodeId, routed, nowNs);
             } else {
-                isRelayOfSender |= routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 0;
+                isRelayOfSender |= routed.startsAtBusyNode();
                 isDetourOfSender |= routed.reason() != Reason.TARGET_BUSY && routed.reason() != Reason.MERGED;
                 forwardFrame(senderNodeId, routed.addHop(), nowNs);
             }

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamConnection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public final class RelayRouter {
     private final DirectPaths paths;
     private final RelaySelector linkRelays;
     private final LinkRelay links;
+    private final CycleBarrier barrier = new CycleBarrier();
     private final RelayHost.Driver callDriver;
     private final RelayHost.Driver linkDriver;
 
@@ -46,7 +48,7 @@ public final class RelayRouter {
         this.endpoint = new LeaderEndpoint(context, linkRelays, clock);
         this.links = new LinkRelay(context, paths, linkRelays);
         this.callDriver = host.createClientDriver(() -> calls.poll(clock.getMonotonicNs()));
-        this.linkDriver = host.createPeerDriver(() -> links.poll(clock.getMonotonicNs()));
+        this.linkDriver = host.createPeerDriver(this::pollPeerRoles);
     }
 
     /** Returns whether, with the default rate, a cluster of nodeCount nodes ever relays the frames between shards. */
@@ -93,15 +95,8 @@ public final class RelayRouter {
         RelayFrame decoded = RelayFrame.decodeFrame(frame);
         switch (decoded.kind()) {
             case CALLS, ADMIN_CALLS -> endpoint.receiveCalls(senderNodeId, decoded, clock.getMonotonicNs());
-            case REPLIES -> {
-                links.getUplinks().expectCalls(senderNodeId);
-                callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
-            }
-            case LINKS -> {
-                List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(decoded.payload());
-                linkDriver.deliverInput(
-                        () -> links.receiveFrames(senderNodeId, decoded.crowdLoad(), frames, clock.getMonotonicNs()));
-            }
+            case REPLIES -> receiveReplies(senderNodeId, decoded);
+            case LINKS -> receiveLinkFrames(senderNodeId, decoded);
             case DISMISS ->
                 callDriver.deliverInput(() -> calls.dismissClients(decoded.shardId(), clock.getMonotonicNs()));
             case PING -> paths.handlePing(senderNodeId);
@@ -141,8 +136,36 @@ public final class RelayRouter {
     }
 
     public void handlePeerDisconnect(int peerNodeId) {
-        callDriver.deliverInput(() -> calls.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
-        linkDriver.deliverInput(() -> links.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+        linkDriver.deliverInput(() -> {
+            // The peer's last replies keep the outcomes of their calls definite.
+            barrier.releaseFrames(clock.getMonotonicNs());
+            callDriver.deliverInput(() -> calls.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+            links.handleDisconnect(peerNodeId, clock.getMonotonicNs());
+        });
+    }
+
+    private void receiveReplies(int senderNodeId, RelayFrame replies) {
+        long intervalNs = new ReplyFrame(replies.payload()).getStatus().intervalUs() * 1000L;
+        linkDriver.deliverInput(() -> {
+            barrier.recordReplies(senderNodeId, intervalNs, clock.getMonotonicNs());
+            barrier.submitFrame(senderNodeId, replies.payload().length, () -> {
+                links.getUplinks().expectCalls(senderNodeId);
+                callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, replies, clock.getMonotonicNs()));
+            });
+        });
+    }
+
+    private void receiveLinkFrames(int senderNodeId, RelayFrame merged) {
+        List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(merged.payload());
+        Runnable handler = () -> links.receiveFrames(senderNodeId, merged.crowdLoad(), frames, clock.getMonotonicNs());
+        boolean startsRound = frames.stream().anyMatch(RoutedLinkFrame::startsAtBusyNode);
+        linkDriver.deliverInput(
+                startsRound ? () -> barrier.submitFrame(senderNodeId, merged.payload().length, handler) : handler);
+    }
+
+    private long pollPeerRoles() {
+        long releaseTimeNs = barrier.releaseDueFrames(clock.getMonotonicNs());
+        return Math.min(releaseTimeNs, links.poll(clock.getMonotonicNs()));
     }
 
     private void sendBurst(List<byte[]> frames, int nodeId) {

@@ -13,6 +13,9 @@ import java.util.List;
 final class RelaySelector {
     private static final long FAILURE_RETRY_DELAY_NS = 5_000_000_000L;
 
+    /** A node that leads two sales keeps the relays of one, until that has had no calls for this long. */
+    private static final long SALE_IDLE_TIMEOUT_NS = 200_000_000;
+
     private static final class Relay {
         long retryTimeNs = Long.MIN_VALUE;
     }
@@ -23,6 +26,12 @@ final class RelaySelector {
     private final AnswerMonitor answers;
     private final NodeTable<Relay> relays = new NodeTable<>(nodeId -> new Relay());
     private RelayAssignment assignment = new RelayAssignment(List.of(), new NodeZones(List.of()));
+
+    /** The sales of which this node has a replica, and the one whose relays it uses. */
+    private List<Integer> saleShardIds = List.of();
+
+    private int saleShardId = Frames.NO_SHARD;
+    private long saleIdleTimeNs = Long.MIN_VALUE;
     private volatile boolean hasSale;
     private volatile long crowdEndNs = Long.MIN_VALUE;
 
@@ -45,14 +54,31 @@ final class RelaySelector {
 
     void handleDirectoryChange() {
         Directory directory = context.directory;
-        List<Integer> shardIds = directory.getSaleShardIds().stream()
+        saleShardIds = directory.getSaleShardIds().stream()
                 .filter(shardId -> directory.getReplicaNodeIds(shardId).contains(context.nodeId))
                 .toList();
-        hasSale = !shardIds.isEmpty()
+        hasSale = !saleShardIds.isEmpty()
                 && !directory.canRelay(context.nodeId)
                 && RelayRouter.canRelayLinks(directory.getNodeCount());
         if (hasSale) {
-            assignRelays(shardIds.get(0));
+            if (!saleShardIds.contains(saleShardId)) {
+                saleShardId = saleShardIds.stream()
+                        .filter(shardId -> directory.getReplicaNodeIds(shardId).get(0) == context.nodeId)
+                        .findFirst()
+                        .orElse(saleShardIds.get(0));
+            }
+            assignRelays(saleShardId);
+        }
+    }
+
+    /** Reports that a relay has sent calls for shardId. Link frames share their packets only through that shard's relays. */
+    void recordCalls(int shardId, long nowNs) {
+        if (hasSale && shardId != saleShardId && nowNs >= saleIdleTimeNs && saleShardIds.contains(shardId)) {
+            saleShardId = shardId;
+            assignRelays(shardId);
+        }
+        if (shardId == saleShardId) {
+            saleIdleTimeNs = nowNs + SALE_IDLE_TIMEOUT_NS;
         }
     }
 

@@ -37,6 +37,11 @@ record RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int ho
         MERGED
     }
 
+    /** Returns whether a busy node has sent this frame to its relay, which has yet to forward it. */
+    boolean startsAtBusyNode() {
+        return reason == Reason.SOURCE_BUSY && hopCount == 0;
+    }
+
     RoutedLinkFrame addHop() {
         return new RoutedLinkFrame(sourceNodeId, targetNodeId, reason, hopCount + 1, frame);
     }

@@ -1,0 +1,53 @@
+# Relays that several hot shards share
+
+## Problem
+
+On the tour day, 250 owners and 320 clients each exchange a frame per cycle with every hot shard. At 62 cycles a second that is
+70,000 packets/s for each shard, whatever its load. Fifty shards would need 3.5 M packets/s, or 12,000 on every server, and a
+server stalls from about 8,000. Fewer relays for a lukewarm date only concentrate its 570 peers.
+
+So hot shards must share their relays, and a relay must merge their packets. Sharing alone gains nothing: the leaders' cycles are
+out of phase, and a relay forwarded each packet at once.
+
+## Design
+
+| Part | Rule |
+|---|---|
+| `CycleBarrier` | A relay holds the packets of its leaders until each has sent one, or 1.25 of their longest interval has passed since the last release. |
+| `SharedBursts` | While a client sends several shards' calls through one relay, a burst waits for the relay's next answer, for at most two intervals. |
+| `RelaySelector` | A node that has replicas of several sales sends link frames through the relays of the one whose calls it gets. |
+
+The barrier is at the relay's input, so the [rounds](loan-cycle.md) that follow it are unchanged: to them, the leaders are in phase.
+An owner gets all borrowers' acquires in one packet, and so logs them in one batch. A single leader never waits, and neither does one
+whose interval is below 4 ms, as on one machine.
+
+## Measurements
+
+The simulator with its CPU model, at 45 us per packet: 60 ordinary servers with 333 background calls/s each, 4 relays and 72 clients.
+So a relay has the 15 owners and 18 clients that it has on the full cluster. Frames that a socket sends at one instant were given one
+latency, so that they share a packet. Each row is the second second of one seed. Latencies are paid p50/p99 in ms.
+
+| Hot shards; attempts/s in all | Build | Relay's packets/s; CPU | An owner's packets/s with relays; disk tasks/s | Latency |
+|---|---|---|---|---|
+| 1; 19,000 | Before | 5,320; 26% | 152; 330 | 46/87 |
+| 3; 57,000 | Before | 14,350; 69% | 410; 339 | 51/92 |
+| | The barrier | 8,340; 42% | 174; 339 | 58/101 |
+| | And the clients' shared bursts | 6,230; 32% | 161; 335 | 61/107 |
+| 8; 57,000 | Before | 19,930; saturated | 573; 342 | 64/161 |
+| | The barrier | 12,640; 64% | 173; 338 | 62/169 |
+| | And the clients' shared bursts | 7,580; 41% | 164; 340 | 65/162 |
+
+An owner's cost no longer depends on the number of hot shards. Its disk tasks never did, because its own batch interval limits them. A relay
+still has about 250 packets/s for each leader. The price is 10 ms of the median. The p99 is that of the model's stalls of up to 100 ms.
+
+## What failed
+
+The client first counted any call on the relay's connection as another shard's. A relay in a small cluster also leads a shard, whose direct
+calls then delayed the hot shard's bursts, and `CrowdTest` had 12 errors after its overload.
+
+## Options that were only reasoned about
+
+- **A packet budget for each loop**, whose sockets take turns. It needs no knowledge of relays, but on one machine it would delay frames
+  where packets are cheap, and it would spread one round's answers over a whole cycle.
+- **A fixed tick at the relay's output.** The rounds for owners and clients would each need its time, on two threads.
+- **The grid instead of relays.** Each node then writes to 40 neighbors per cycle, which is 5,000 packets/s on every ordinary server.
