@@ -4,6 +4,8 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.server.ForwardingClients;
 import io.hotshard.server.OperatorRoutes;
 import io.hotshard.server.backup.BackupRoute;
@@ -32,12 +34,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A few nodes in this process, with real sockets and files, and credentials of their own. */
 final class ScratchCluster implements AutoCloseable {
     private static final long MIB = 1024 * 1024;
+    private static final String ISOLATED_PARTITION = "warm_up:0";
     /** For all nodes together. Generated calls can write any number of rows. */
     private static final long MAX_ROW_MEMORY_BYTES = 384 * MIB;
     /** From this count on, the loops have all their roles. */
@@ -132,6 +136,19 @@ final class ScratchCluster implements AutoCloseable {
                                 .isEmpty());
     }
 
+    /** Requests a dedicated shard for an empty partition. */
+    CompletableFuture<?> startIsolation() {
+        return nodes.element().node().submitCommand(new Command.Isolate(ISOLATED_PARTITION));
+    }
+
+    boolean hasIsolatedPartition() {
+        return nodes.element()
+                .node()
+                .getClusterState()
+                .getOwner(Isolation.hashPartition(ISOLATED_PARTITION))
+                .dedicated();
+    }
+
     /** Makes the calls of the next durationMs a backlog. */
     void stallExecutors(long durationMs) {
         for (RunningNode running : nodes) {
@@ -176,6 +193,8 @@ final class ScratchCluster implements AutoCloseable {
                 MIB,
                 Setting.MIN_CHECKPOINT_INTERVAL_BYTES.getKey(),
                 2 * MIB,
+                Setting.CHANGE_RETENTION_BYTES.getKey(),
+                4 * MIB,
                 Setting.ROW_MEMORY_BYTES.getKey(),
                 MAX_ROW_MEMORY_BYTES / layout.nodeCount(),
                 Setting.RESULT_MEMORY_BYTES.getKey(),

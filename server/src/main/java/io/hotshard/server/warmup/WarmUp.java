@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * If the application declares none, a {@link CallGenerator} supplies them.
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare
- * branches: those of many shards, backlogs, failovers, late requests, exports, a backup and a shutdown. The second
+ * branches: those of many shards, backlogs, failovers, late requests, an isolation, exports, a backup and a shutdown. The second
  * runs cheap, steady traffic until the JIT is idle, through relays if the real cluster has any. See journal/design/warm-up.md.
  */
 final class WarmUp {
@@ -52,6 +52,7 @@ final class WarmUp {
     private static final int FAILOVER_COUNT = 3;
     private static final int RELAYED_FAILOVER_COUNT = 2;
     private static final long STALL_MS = 100;
+    private static final long ISOLATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long LATE_REQUEST_AGE_MS = 5_000;
     /** After this time, a warm-up that a function has blocked is abandoned. */
     private static final long STOP_TIMEOUT_MS = 5_000;
@@ -209,10 +210,24 @@ final class WarmUp {
         for (int failover = 0; failover < FAILOVER_COUNT && runLightBursts(clients); failover++) {
             failOverWithBacklog(cluster, clients, failover == 1 ? LATE_REQUEST_AGE_MS : 0);
         }
+        isolatePartition(cluster, clients);
         application.application().getTables().stream()
                 .takeWhile(_ -> !stopSignal.isDone())
                 .forEach(clients::exportTable);
         sendBackupRequests(cluster);
+    }
+
+    /** A move shares its links with loans, so a node's first one discards the compiled code of those. */
+    private void isolatePartition(ScratchCluster cluster, WarmUpClients clients) {
+        CompletableFuture<?> command = cluster.startIsolation();
+        long deadlineNs = System.nanoTime() + ISOLATION_TIMEOUT_NS;
+        boolean hasIsolatedPartition = false;
+        while (!hasIsolatedPartition
+                && !command.isCompletedExceptionally()
+                && System.nanoTime() - deadlineNs < 0
+                && runLightBursts(clients)) {
+            hasIsolatedPartition = cluster.hasIsolatedPartition();
+        }
     }
 
     private void sendBackupRequests(ScratchCluster cluster) {

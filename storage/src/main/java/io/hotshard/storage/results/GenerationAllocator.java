@@ -60,10 +60,14 @@ final class GenerationAllocator {
                 isOversized(resultLength) ? createOversizedGeneration(resultLength) : takeSpareGeneration();
         generations.add(generation);
         allocatedBytes += generation.getMemoryBytes();
+        return generation;
+    }
+
+    /** Starts to map the next generation's pages, which can occupy a core for milliseconds. */
+    void prepareSpareGeneration() {
         if (spareAddress == 0 && canAllocateWithinBudget()) {
             spareAddress = NativeAllocator.allocateAhead(generationBytes);
         }
-        return generation;
     }
 
     void discardGeneration(Generation generation) {

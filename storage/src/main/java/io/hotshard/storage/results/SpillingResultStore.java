@@ -77,7 +77,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 evictedResults,
                 () -> sealedGenerations.stream().map(SealedGeneration::file),
                 this::releaseExcessMemory);
-        this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::releaseExcessMemory);
+        this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::handleSpillEnd);
     }
 
     @Override
@@ -384,6 +384,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         } else {
             // A shard's replicas store the same results, and would otherwise all spill at the same times.
             generation.reduceCapacity(hashSeed);
+            allocator.prepareSpareGeneration();
         }
         return generation;
     }
@@ -415,6 +416,12 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             allocator.discardGeneration(generation);
         }
         return allocator.allocateGeneration(0);
+    }
+
+    /** Mapping the next generation during the spill would occupy both cores of a small machine. */
+    private void handleSpillEnd() {
+        releaseExcessMemory();
+        allocator.prepareSpareGeneration();
     }
 
     private void releaseExcessMemory() {

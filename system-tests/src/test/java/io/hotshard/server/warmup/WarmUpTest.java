@@ -127,6 +127,23 @@ final class WarmUpTest {
         }
     }
 
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.MINUTES)
+    void isolatesPartitionInReplicatedLayout(@TempDir Path directory) throws Exception {
+        try (ScratchCluster cluster = new ScratchCluster(
+                directory.resolve("scratch"),
+                new Catalog(new TicketingApplication()),
+                ScratchCluster.Layout.createReplicated(3),
+                1,
+                null)) {
+            cluster.startNodes();
+            while (!cluster.hasIsolatedPartition()) {
+                var _ = cluster.startIsolation();
+                Thread.sleep(200);
+            }
+        }
+    }
+
     /** Returns an application that has no warm-up calls, and adds its version to warmedVersions when asked for them. */
     private static LoadedApplication createVersion(long version, List<Long> warmedVersions) {
         Application application = new FiniteApplication() {

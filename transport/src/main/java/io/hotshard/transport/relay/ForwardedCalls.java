@@ -13,7 +13,8 @@ final class ForwardedCalls {
     /** Leaves room for the IDs that one more burst can take or skip. */
     private static final int MAX_CALL_ID = Integer.MAX_VALUE - (1 << 28);
 
-    private static final int INITIAL_SLOT_COUNT = 256;
+    /** Small enough that the table grows during the warm-up, so that a sale does not deoptimize its callers. */
+    private static final int INITIAL_SLOT_COUNT = 4;
 
     private final StreamReceiver<StreamConnection> receiver;
     private @Nullable StreamConnection[] clients = new StreamConnection[INITIAL_SLOT_COUNT];
