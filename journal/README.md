@@ -51,6 +51,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The module layout, and concurrent test stages](design/modules-and-ci.md)
 - [What operators see during a sale](design/monitoring.md)
 - [One node runtime for the server and the simulator](design/node-runtime.md)
+- [Evicting written files from the page cache](design/page-cache.md)
 - [Placement, popular events and the defaults at scale](design/placement.md)
 - [Pulled against pushed loans](design/pushed-loans.md)
 - [A radix trie with dense pages](design/radix-trie.md)
@@ -63,6 +64,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Request identity from bytes](design/request-identity.md)
 - [Request results](design/request-results.md)
 - [The row store](design/row-store.md)
+- [The first seconds of a sale on real servers](design/sale-start.md)
 - [One command for a run on many machines](design/scenarios.md)
 - [Scheduled calls that fail](design/scheduled-calls.md)
 - [A shard's record of the schemas that have written it](design/schema-lineage.md)
@@ -103,6 +105,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Where a paid order's time goes](measurements/latency.md)
 - [The slow seconds of a long run](measurements/long-runs.md)
 - [An independent test of the memory budget](measurements/memory-limits.md)
+- [Tracing the slowest paid orders, and the start of a sale](measurements/one-machine-tail.md)
+- [What would make an ordinary server cheaper](measurements/ordinary-servers.md)
 - [The cost of many owners](measurements/owner-fanout.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Figures of the release b3c411d](measurements/release-b3c411d.md)

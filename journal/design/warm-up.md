@@ -191,6 +191,10 @@ The goal of no deoptimization was **missed**. All nodes together had 33, 39 and 
 store's trie, and none in the classes of loans or relays. One run had two in the shard links. Ticketing's `churn` had
 none in the store, loans, links or relays, and a few in the event loop (one run).
 
+## The limit
+
+On real two-core servers, the limit of 60 s ended 18 of 62 warm-ups. It is now 120 s ([sale-start.md](sale-start.md)).
+
 ## Open
 
 - A node that is never idle after a deploy compiles the new version only through real calls.

@@ -34,7 +34,7 @@ The next runs had 8 relays. Each ran once, on another leader, so they do not ran
 | `63a52dd7` | 120,000; 15 | 204/1,425 | 30,427 | 104 to 132 |
 
 - **The start of a sale sets the p99.** All four runs built a backlog of over a second, which took 5 to 11 s to drain. C2 ran on the leader
-  meanwhile, so the warm-up may miss relayed paths. That is a guess.
+  meanwhile, but that was [only one cause](../design/sale-start.md).
 - Eight relays were near their limit, at 0.84 cores and 13,700 packets/s. Seventeen took 0.53 cores.
 - One hot leader's speed fell from 3,055 to 1,386 under load. It handed over 2.6 s after the start. An idle measurement does not predict steal.
 - Ordinary servers made 184 transfers in four minutes, so lightly loaded leaders got a higher threshold. That was not run here.

@@ -33,7 +33,7 @@ final class LeadershipPolicy {
      * For this long after a membership change names another preferred leader, a busy shard is transferred too. It
      * outlasts the warm-up of a node that has just been added.
      */
-    private static final long REORDER_TIMEOUT_NS = 90_000_000_000L;
+    private static final long REORDER_TIMEOUT_NS = 150_000_000_000L;
 
     private final int shardId;
     private final ShardEngine engine;

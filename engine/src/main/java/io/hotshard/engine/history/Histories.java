@@ -86,6 +86,10 @@ public final class Histories {
         return ensurePeer(peerShardId, HistoryPosition.NONE);
     }
 
+    public boolean hasPeer(int peerShardId) {
+        return peersByShardId.containsKey(peerShardId);
+    }
+
     private PeerHistory ensurePeer(int peerShardId, HistoryPosition loggedDependency) {
         return peersByShardId.computeIfAbsent(
                 peerShardId,

@@ -106,8 +106,8 @@ public final class ShardLinks {
         this.lineage = lineage;
         this.flowControl = new FlowControl(heap);
         this.timeouts = new LinkTimeouts(() -> directory.get().getShardCount());
-        this.historyProber =
-                new HistoryProber(histories, shardId -> getLink(shardId).probeReplicas());
+        this.historyProber = new HistoryProber(
+                localShardId, directory, histories, shardId -> getLink(shardId).probeReplicas());
     }
 
     public int getLocalShardId() {

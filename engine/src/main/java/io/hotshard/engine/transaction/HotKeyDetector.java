@@ -1,6 +1,7 @@
 package io.hotshard.engine.transaction;
 
 import io.hotshard.api.Table;
+import java.util.Arrays;
 
 /** Finds the keys that are read repeatedly, so that cold rows neither enter the {@link RowCache} nor displace hot ones. */
 final class HotKeyDetector {
@@ -19,6 +20,11 @@ final class HotKeyDetector {
 
     /** How many uncached reads of each table have followed the last one that found a hot key. It wraps around. */
     private final char[] coldReadCountsByTableId = new char[Table.MAX_ID + 1];
+
+    /** Each table starts as cold, so that the warm-up takes the branches that a sale's cold reads take. */
+    HotKeyDetector() {
+        Arrays.fill(coldReadCountsByTableId, (char) MAX_UNSAMPLED_READ_COUNT);
+    }
 
     /** Returns whether to record a read. A slot is usually a cache miss, so a table without hot keys is only sampled. */
     boolean sampleRead(int tableId) {

@@ -11,6 +11,8 @@ final class HotKeyDetectorTest {
 
     @Test
     void findsHotKeyInSampledTableAndThenRecordsEveryRead() {
+        assertTrue(countReadsUntilHot(1, -4) < 100);
+        assertTrue(countReadsUntilHot(2, -5) < 100);
         for (int keyHash = 0; keyHash < 10_000; keyHash++) {
             assertFalse(readKey(1, keyHash));
         }

@@ -1,0 +1,49 @@
+# The first seconds of a sale on real servers
+
+## Problem
+
+In [the last real runs](../measurements/headroom-on-real-servers.md), the steady paid p99 was 64 to 132 ms. But the first seconds built a backlog of 1.5 s,
+which set the p99 of both runs. The guess was that the warm-up misses the paths of a relayed leader.
+
+## What the real runs' profiles and counters show
+
+| Finding | Evidence | Remedy |
+|---|---|---|
+| The first run's leader had a slow host | Its steal rose from 0.05 to 0.6 cores with the first calls. It decided 74,000 and 104,000 calls in its first two seconds, of 137,000 offered. Its successor had no steal, and drained the backlog at 184,000/s. | None. It handed over after 2.4 s. |
+| The second run's leader had no spare capacity | At 205,000 calls/s its loop was 100% busy. A call took 5.3 us in the first 6 s, and 4.6 afterwards. | Less CPU time per call |
+| C2 took a quarter of a core for 2.5 s, on machines that stall from 1.1 cores | 118 to 143 samples of 5 ms on each of three leaders | The next two rows |
+| 28 of 62 warm-ups ended before the JIT was idle | 18 at the limit of 60 s, the worst after 62,000 calls; 10 at the limit of disk space | A limit of 120 s, and less retained log |
+| `isolate` discarded the code of the links | [Local traces](../measurements/one-machine-tail.md) | The warm-up isolates a partition |
+| The first calls waited for rows, not for the executor | The first slow call was queued for 21 ms and parked for 239 | The links open before the sale |
+| The other processes were cold too | In the first second, an ordinary server took 0.57 cores instead of 0.46, and a generator 1.2 instead of 0.7. The generators lagged by 25 and 75 ms. | For servers, the warm-up's rows above |
+
+## The JIT, locally
+
+Six TLS nodes with 40 unreplicated shards, an isolated event and 160 clients shared four cores, so only the leader's counts are meaningful.
+One run each; the first had five nodes and 64 shards.
+
+| Warm-up | C2 in the first second, ms | Methods discarded in the first 2 s |
+|---|---|---|
+| Ended by its limit after 30,000 to 50,000 calls | 458 | 20 |
+| Complete, with an isolation | 102 | 4 |
+
+A complete warm-up took 33 s of C2 time for 5,600 compilations, and C2 has one thread on two cores. So a slow machine cannot finish in 60 s.
+
+Of the last four, `HotKeyDetector` never had a cold table in the warm-up, so its tables now start cold. `BatchPacer` and `RelaySelector` branch on 32 owners and
+on an announced sale. A scratch cluster with those would need over 500 MiB, so these methods are no longer inlined, and discard only themselves.
+
+## Opening the links
+
+The sale's TCP connections were already opened in advance, but its links were not. A first segment goes to the preferred replica with an unknown term, with probes to
+the other two, and is repeated after the answer. So each of 300 links took two round trips and five frames, with timeouts of 30 ms that had no sample yet.
+From 32 shards on, a sale's leader now probes each owner once, 100 a second (`HistoryProber`). An owner's next leader probes back, since it has logged that peer.
+
+With 32 simulated nodes, the first 200 purchases took 10 ms instead of 15, and later ones 8.
+
+## Wrong guesses
+
+- **Steal comes from halting, so a spinning core would avoid it.** Steal was 1% during the warm-up, at 1.9 busy cores, and 30% at 0.4 cores later. But it
+  was also 0 while idle after the warm-up. It began on all machines with the cluster's traffic.
+- **An idle node's steal predicts its steal under load.** Over all nodes the correlation across 15 s was 0.6. But the three replicas had 16, 18 and 17%
+  before the sale, and 34, 26 and 0% during it.
+- **Clients take long to reach the relays.** They connect and use them from the first call, where the cluster has reserved relays.
