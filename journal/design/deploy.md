@@ -33,7 +33,7 @@ Stopping all shards at one instant would make a hot shard wait for the slowest o
 | Read the old row at every put | Costs a lookup on the hot path, and a blind overwrite would inherit stale fields. |
 | Keep the bytes that a read left undecoded, and append them when that call puts the row | Chosen. It costs one comparison per read, and needs no knowledge of other versions. |
 
-An appended enum constant has no such remedy, so a version that lacks one of a row's constants is refused. Scheduled
+An appended enum constant has no such remedy, so a version that lacked one of a row's constants was refused, [until later](undoing-a-deploy.md). Scheduled
 calls that a version cannot decode stay pending; recording them as failed would lose, for example, a refund.
 
 ## The check

@@ -20,6 +20,7 @@ export type ErrorCode =
   | "COMMIT_LOST"
   | "CURSOR_EXPIRED"
   | "HISTORY_LOST"
+  | "FUNCTION_PAUSED"
   | "NOT_FOUND"
   | "METHOD_NOT_ALLOWED"
   | "INTERNAL_ERROR"

@@ -5,9 +5,12 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.Schema.FunctionSchema;
 import io.hotshard.api.schema.SchemaLineage;
+import io.hotshard.api.schema.ValueSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,9 @@ public final class Catalog {
     private final LegacyResults legacyResults;
     private final String applicationId;
     private final SchemaLineage lineage;
+    private final List<Schema> history;
+    private final Set<String> pausedFunctionNames;
+    private final Map<Integer, Boolean> withdrawalsByTableId = new ConcurrentHashMap<>();
 
     /** Everything for which application code runs. */
     private record Declarations(
@@ -60,7 +66,8 @@ public final class Catalog {
                 List.of(),
                 LegacyResults.NONE,
                 "",
-                SchemaLineage.EMPTY);
+                SchemaLineage.EMPTY,
+                Set.of());
     }
 
     private Catalog(
@@ -70,7 +77,10 @@ public final class Catalog {
             List<Schema> history,
             LegacyResults legacyResults,
             String applicationId,
-            SchemaLineage lineage) {
+            SchemaLineage lineage,
+            Set<String> pausedFunctionNames) {
+        this.history = history;
+        this.pausedFunctionNames = pausedFunctionNames;
         this.declarations = declarations;
         this.version = version;
         this.monitor = monitor;
@@ -109,19 +119,55 @@ public final class Catalog {
 
     /** Returns this version for a cluster that has run the schemas of history, with which it must be compatible. */
     public Catalog withHistory(List<Schema> history, LegacyResults newLegacyResults) {
-        return new Catalog(declarations, version, monitor, history, newLegacyResults, applicationId, lineage);
+        return new Catalog(
+                declarations, version, monitor, history, newLegacyResults, applicationId, lineage, pausedFunctionNames);
     }
 
     /** Like {@link #withHistory}, for a release of the directory. newLineage names the schemas of history. */
     public Catalog withRelease(
             String newApplicationId, SchemaLineage newLineage, List<Schema> history, LegacyResults newLegacyResults) {
-        return new Catalog(declarations, version, monitor, history, newLegacyResults, newApplicationId, newLineage);
+        return new Catalog(
+                declarations,
+                version,
+                monitor,
+                history,
+                newLegacyResults,
+                newApplicationId,
+                newLineage,
+                pausedFunctionNames);
     }
 
-    /** A directory that has lost a deploy can name another release without a higher version. */
+    /** Returns this release, in which exactly the functions with these names execute no call. */
+    public Catalog withPausedFunctions(Set<String> names) {
+        return names.equals(pausedFunctionNames)
+                ? this
+                : new Catalog(declarations, version, monitor, history, legacyResults, applicationId, lineage, names);
+    }
+
+    public boolean isPaused(TransactionFunction<?, ?> function) {
+        return !pausedFunctionNames.isEmpty() && pausedFunctionNames.contains(function.getName());
+    }
+
+    /** Returns whether the rows of table can have an enum constant that only an earlier deploy has declared. */
+    public boolean hasWithdrawnConstants(Table<?> table) {
+        return withdrawalsByTableId.computeIfAbsent(
+                table.getId(),
+                tableId -> !ValueSchema.describeRow(table, history)
+                        .equals(ValueSchema.describeRecord(table.getRowType())));
+    }
+
+    /** Returns the schemas that the cluster has run. */
+    public List<Schema> getHistory() {
+        return history;
+    }
+
+    /** A directory that has lost a deploy can name another release without a higher version. A pause keeps the version too. */
     public boolean supersedesCatalog(Catalog current) {
         return version > current.version
-                || (version >= 0 && !(applicationId.equals(current.applicationId) && lineage.equals(current.lineage)));
+                || (version >= 0
+                        && !(applicationId.equals(current.applicationId)
+                                && lineage.equals(current.lineage)
+                                && pausedFunctionNames.equals(current.pausedFunctionNames)));
     }
 
     public SchemaLineage getLineage() {

@@ -23,7 +23,9 @@ public enum ErrorCode {
     /** No replica has the changes that follow a cursor of the change feed. */
     CURSOR_EXPIRED,
     /** The cluster lacks commits on which a cursor of the change feed depends. */
-    HISTORY_LOST;
+    HISTORY_LOST,
+    /** An operator has paused the function. The request ID stays unused. */
+    FUNCTION_PAUSED;
 
     /** Returns whether a retry with the same request ID can produce a result. */
     public boolean isRetryable() {

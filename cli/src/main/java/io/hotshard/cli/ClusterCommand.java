@@ -3,6 +3,7 @@ package io.hotshard.cli;
 import io.hotshard.client.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 
 /** A command that talks to a running cluster. */
@@ -17,5 +18,16 @@ abstract class ClusterCommand extends BaseCommand {
 
     final ClusterFile readClusterFile() throws IOException {
         return clusterFile.readFile();
+    }
+
+    /** Prints message, and names the nodes that have yet to apply the change of a setting. */
+    final int reportChange(String message, List<Integer> pendingNodeIds) {
+        getOutput().println(message);
+        if (!pendingNodeIds.isEmpty()) {
+            getErrorOutput()
+                    .println("Nodes " + pendingNodeIds
+                            + " are unreachable or cut off. They keep the previous state until they reconnect.");
+        }
+        return SUCCESS;
     }
 }

@@ -42,6 +42,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             DeployCommand.class,
+            FunctionControlCommand.class,
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,

@@ -1,6 +1,7 @@
 package io.hotshard.api.codec;
 
 import io.hotshard.api.OpaqueId;
+import io.hotshard.api.Since;
 import io.hotshard.api.codec.ValueType.Kind;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -34,8 +35,8 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         }
     };
 
-    /** One component of a record. */
-    public record Component(RecordComponent declaration, ValueType type, boolean opaqueId) {
+    /** One component of a record. since is 0 without a {@link Since} annotation. */
+    public record Component(RecordComponent declaration, ValueType type, boolean opaqueId, int since) {
         public String getName() {
             return declaration.getName();
         }
@@ -69,6 +70,21 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         return false;
     }
 
+    /** Returns whether a record that this one contains has a {@link Since} component. */
+    public boolean hasNestedSince() {
+        for (Component component : components) {
+            ValueType type = component.type().getInnermostType();
+            if (type.kind() == Kind.RECORD && getSchema(type.javaType()).hasSince()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasSince() {
+        return components.get(components.size() - 1).since() > 0 || hasNestedSince();
+    }
+
     boolean isMutable() {
         for (Component component : components) {
             if (component.type().isMutable()) {
@@ -90,10 +106,26 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
             if (opaqueId && type.kind() != Kind.LONG) {
                 throw createError(declaration, "has @OpaqueId but is not a long");
             }
-            components.add(new Component(declaration, type, opaqueId));
+            components.add(new Component(declaration, type, opaqueId, inspectRevision(declaration, components)));
         }
         enclosingTypes.remove(recordType);
         return new RecordSchema(recordType, List.copyOf(components));
+    }
+
+    private static int inspectRevision(RecordComponent declaration, List<Component> precedingComponents) {
+        Since annotation = declaration.getAnnotation(Since.class);
+        if (annotation != null && annotation.value() < 1) {
+            throw createError(declaration, "has @Since(" + annotation.value() + "), which is not positive");
+        }
+        int revision = annotation == null ? 0 : annotation.value();
+        int minRevision = precedingComponents.isEmpty()
+                ? 0
+                : precedingComponents.get(precedingComponents.size() - 1).since();
+        if (revision < minRevision) {
+            throw createError(
+                    declaration, "follows a component with @Since(" + minRevision + "), so it needs at least that");
+        }
+        return revision;
     }
 
     private static ValueType inspectType(
@@ -129,8 +161,12 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         if (enclosingTypes.contains(nestedType)) {
             throw createError(declaration, "makes " + nestedType.getSimpleName() + " recursive");
         }
-        if (inspectRecord(nestedType, enclosingTypes).components().isEmpty()) {
-            throw createError(declaration, "nests " + nestedType.getSimpleName() + ", which has no components");
+        List<Component> components = inspectRecord(nestedType, enclosingTypes).components();
+        if (components.isEmpty() || components.get(0).since() > 0) {
+            throw createError(
+                    declaration,
+                    "nests " + nestedType.getSimpleName() + ", which has no components"
+                            + (components.isEmpty() ? "" : " without @Since"));
         }
     }
 

@@ -74,12 +74,13 @@ public record FunctionSignature(
     }
 
     /** Returns the hash of the home partition, which must not be computed. Throws MalformedDataException. */
-    public long hashDeclaredHome(ByteReader arguments) {
+    public long hashDeclaredHome(ByteReader encodedArguments) {
         if (home instanceof HomeRule.Constant constant) {
             return homeKind.hashPartition(constant.partitionId());
         }
         List<String> path = ((HomeRule.Argument) home).path();
         ValueSchema parent = findArgumentsWith(path.get(0));
+        ByteReader arguments = parent.openInline(encodedArguments, ColumnLayout.Usage.ARGUMENTS);
         for (int depth = 0; depth < path.size(); depth++) {
             int componentIndex = parent.findComponentIndex(path.get(depth));
             for (int index = 0; index < componentIndex; index++) {

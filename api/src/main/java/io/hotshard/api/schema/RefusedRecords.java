@@ -20,7 +20,8 @@ public final class RefusedRecords {
 
     /** Converts refusal, which the decoding of input as a recordType has thrown. */
     public static InvalidArgumentException describeRefusal(Class<?> recordType, ByteReader input, Throwable refusal) {
-        String path = searchComponents(recordType, input, "");
+        ByteReader inline = ValueSchema.describeRecord(recordType).openInline(input, ColumnLayout.Usage.ARGUMENTS);
+        String path = searchComponents(recordType, inline, "");
         return new InvalidArgumentException((path == null ? "" : path + ": ") + refusal.getMessage());
     }
 
@@ -60,7 +61,7 @@ public final class RefusedRecords {
 
     private static boolean isRefused(Class<?> recordType, ByteReader input) {
         try {
-            Codecs.getCodec(recordType.asSubclass(Record.class)).decode(input);
+            Codecs.getInlineCodec(recordType.asSubclass(Record.class)).decode(input);
             return false;
         } catch (RuntimeException e) {
             return true;

@@ -49,6 +49,25 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
         static final String ELEMENT_SEPARATOR = " of ";
         static final String OPAQUE_ID_SUFFIX = " with @OpaqueId";
 
+        static final String SINCE_SEPARATOR = " since ";
+
+        /** Returns fields with the enum constants that the equally named ones of otherFields have appended. */
+        static List<Field> mergeConstants(List<Field> fields, List<Field> otherFields) {
+            return fields.stream()
+                    .map(field -> otherFields.stream()
+                            .filter(other -> other.name.equals(field.name))
+                            .findFirst()
+                            .map(other -> new Field(
+                                    field.name,
+                                    field.type,
+                                    mergeConstants(field.fields, other.fields),
+                                    other.constants.size() > field.constants.size()
+                                            ? other.constants
+                                            : field.constants))
+                            .orElse(field))
+                    .toList();
+        }
+
         boolean canBeAbsent() {
             return type.startsWith(OPTIONAL_PREFIX);
         }
@@ -76,6 +95,15 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                 tables, functions.stream().map(FunctionSchema::removeHome).toList());
     }
 
+    /** Returns the components of a row that are not part of its key. */
+    static List<Field> describeValueFields(Class<?> rowType) {
+        return RecordSchema.getSchema(rowType).components().stream()
+                .filter(component -> !component.declaration().isAnnotationPresent(PartitionId.class)
+                        && !component.declaration().isAnnotationPresent(Key.class))
+                .map(Schema::describeField)
+                .toList();
+    }
+
     public static TableSchema describeTable(Table<?> table) {
         List<Component> components = RecordSchema.getSchema(table.getRowType()).components();
         List<Component> keys = Stream.of(PartitionId.class, Key.class)
@@ -90,10 +118,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                 keys.stream()
                         .map(key -> key.type().javaType() + " " + key.getName())
                         .toList(),
-                components.stream()
-                        .filter(component -> !keys.contains(component))
-                        .map(Schema::describeField)
-                        .toList());
+                describeValueFields(table.getRowType()));
     }
 
     private static FunctionSchema describeFunction(TransactionFunction<?, ?> function, boolean isRevised) {
@@ -119,7 +144,9 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
         Class<?> javaType = component.type().getInnermostType().javaType();
         return new Field(
                 component.getName(),
-                formatType(component.type()) + (component.opaqueId() ? Field.OPAQUE_ID_SUFFIX : ""),
+                formatType(component.type())
+                        + (component.opaqueId() ? Field.OPAQUE_ID_SUFFIX : "")
+                        + (component.since() > 0 ? Field.SINCE_SEPARATOR + component.since() : ""),
                 javaType.isRecord() ? describeFields(javaType) : List.of(),
                 javaType.isEnum()
                         ? Arrays.stream(javaType.getEnumConstants())

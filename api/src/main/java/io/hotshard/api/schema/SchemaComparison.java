@@ -44,6 +44,11 @@ public final class SchemaComparison {
         return problems.stream().distinct().toList();
     }
 
+    /** Returns the tables, functions, fields and constants that schema has and otherSchema lacks. They must be compatible. */
+    public static List<String> listDifferences(Schema schema, Schema otherSchema) {
+        return new SchemaComparison(schema, otherSchema).removals;
+    }
+
     /** Stored results and home records are found by the rule under which they were stored, so it never changes. */
     private static Optional<String> findHomeChange(List<Schema> history, FunctionSchema function) {
         List<FunctionSchema> declarations = history.stream()
@@ -82,7 +87,7 @@ public final class SchemaComparison {
             requireEqual("the partition kind of " + subject, oldTable.partitionKind(), newTable.partitionKind());
             requireEqual("lendable of " + subject, oldTable.lendable(), newTable.lendable());
             requireEqual("the key of " + subject, oldTable.keys(), newTable.keys());
-            compareFields(subject + " field ", oldTable.fields(), newTable.fields(), true);
+            compareRecords(subject + " field ", oldTable.fields(), newTable.fields());
         }
     }
 
@@ -109,17 +114,48 @@ public final class SchemaComparison {
                         .limit(newFunction.arguments().size())
                         .toList()
                 : oldFunction.arguments();
-        compareFields(subject + " argument ", oldArguments, newFunction.arguments(), false);
-        compareFields(subject + " result field ", oldFunction.value(), newFunction.value(), false);
-        compareConstants(subject + " rejection ", oldFunction.rejections(), newFunction.rejections(), false);
-        skipCommonPrefix(newFunction.arguments(), oldFunction.arguments())
-                .filter(field -> !field.canBeAbsent())
-                .forEach(field -> newRequiredArguments.add(subject + " argument " + field.name()
-                        + " is new but not @Nullable, so the calls of old clients and scheduled calls would fail"));
+        compareRecords(subject + " argument ", oldArguments, newFunction.arguments());
+        compareRecords(subject + " result field ", oldFunction.value(), newFunction.value());
+        compareConstants(subject + " rejection ", oldFunction.rejections(), newFunction.rejections());
+        findNewRequiredArguments(subject + " argument ", oldFunction.arguments(), newFunction.arguments());
     }
 
-    /** inRow makes a missing enum constant a conflict, because a row that holds it could not be read at all. */
-    private void compareFields(String prefix, List<Field> oldFields, List<Field> newFields, boolean inRow) {
+    private void findNewRequiredArguments(String prefix, List<Field> oldFields, List<Field> newFields) {
+        for (int index = 0; index < newFields.size(); index++) {
+            Field field = newFields.get(index);
+            if (index < oldFields.size()) {
+                findNewRequiredArguments(
+                        prefix + field.name() + ".", oldFields.get(index).fields(), field.fields());
+            } else if (!field.canBeAbsent()) {
+                newRequiredArguments.add(prefix + field.name()
+                        + " is new but not @Nullable, so the calls of old clients and scheduled calls would fail");
+            }
+        }
+    }
+
+    /** Compares two top-level records. The columns of one must be a prefix of the other's; see {@link ColumnLayout}. */
+    private void compareRecords(String prefix, List<Field> oldFields, List<Field> newFields) {
+        int conflictCount = conflicts.size();
+        List<ColumnLayout.Column> oldColumns = ColumnLayout.listColumns(ValueSchema.parseFields(oldFields));
+        List<ColumnLayout.Column> newColumns = ColumnLayout.listColumns(ValueSchema.parseFields(newFields));
+        int nextRevision = oldColumns.stream()
+                        .mapToInt(ColumnLayout.Column::revision)
+                        .max()
+                        .orElse(0)
+                + 1;
+        String advice = "give each new field @Since(" + nextRevision + ") or a greater revision";
+        compareFields(prefix, oldFields, newFields, advice);
+        for (int index = 0;
+                conflicts.size() == conflictCount && index < Math.min(oldColumns.size(), newColumns.size());
+                index++) {
+            if (!oldColumns.get(index).path().equals(newColumns.get(index).path())) {
+                conflicts.add(prefix + String.join(".", oldColumns.get(index).path()) + " would be read as "
+                        + String.join(".", newColumns.get(index).path()) + "; keep it, and " + advice);
+            }
+        }
+    }
+
+    private void compareFields(String prefix, List<Field> oldFields, List<Field> newFields, String advice) {
         for (int index = 0; index < Math.min(oldFields.size(), newFields.size()); index++) {
             Field oldField = oldFields.get(index);
             Field newField = newFields.get(index);
@@ -128,16 +164,22 @@ public final class SchemaComparison {
                 conflicts.add(subject + " would be read as " + newField.name() + "; keep it, and append new fields");
                 return;
             }
-            if (requireEqual("the type of " + subject, oldField.type(), newField.type())
-                    && requireEqual("the nested record of " + subject, getNames(oldField), getNames(newField))) {
-                compareFields(subject + ".", oldField.fields(), newField.fields(), inRow);
-                compareConstants(subject + " constant ", oldField.constants(), newField.constants(), inRow);
+            if (requireEqual("the type of " + subject, oldField.type(), newField.type())) {
+                List<String> oldNames = listInlineNames(oldField);
+                List<String> newNames = listInlineNames(newField);
+                if (oldNames.equals(newNames)) {
+                    compareFields(subject + ".", oldField.fields(), newField.fields(), advice);
+                    compareConstants(subject + " constant ", oldField.constants(), newField.constants());
+                } else {
+                    conflicts.add("the nested record of " + subject + " changes from " + oldNames + " to " + newNames
+                            + "; keep its fields, and " + advice);
+                }
             }
         }
         skipCommonPrefix(oldFields, newFields).forEach(field -> removals.add(prefix + field.name()));
     }
 
-    private void compareConstants(String prefix, List<String> oldConstants, List<String> newConstants, boolean inRow) {
+    private void compareConstants(String prefix, List<String> oldConstants, List<String> newConstants) {
         for (int index = 0; index < Math.min(oldConstants.size(), newConstants.size()); index++) {
             if (!oldConstants.get(index).equals(newConstants.get(index))) {
                 conflicts.add(prefix + oldConstants.get(index) + " would be read as " + newConstants.get(index)
@@ -145,13 +187,7 @@ public final class SchemaComparison {
                 return;
             }
         }
-        skipCommonPrefix(oldConstants, newConstants).forEach(name -> {
-            if (inRow) {
-                conflicts.add(prefix + name + " is missing, but stored rows can hold it; keep it");
-            } else {
-                removals.add(prefix + name);
-            }
-        });
+        skipCommonPrefix(oldConstants, newConstants).forEach(name -> removals.add(prefix + name));
     }
 
     private boolean requireEqual(String subject, Object oldValue, Object newValue) {
@@ -162,8 +198,11 @@ public final class SchemaComparison {
         return equal;
     }
 
-    private static List<String> getNames(Field recordField) {
-        return recordField.fields().stream().map(Field::name).toList();
+    private static List<String> listInlineNames(Field recordField) {
+        return recordField.fields().stream()
+                .filter(field -> !field.type().contains(Field.SINCE_SEPARATOR))
+                .map(Field::name)
+                .toList();
     }
 
     private static <T> Stream<T> skipCommonPrefix(List<T> elements, List<T> otherElements) {

@@ -1,16 +1,20 @@
 package io.hotshard.api.schema;
 
+import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ValueType.Kind;
 import io.hotshard.api.schema.Schema.Field;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed {@link Field}, with which a value is encoded and decoded without the application's classes.
  *
  * @param name that of the component that is or contains the value; empty for a top-level record
  * @param children the components of a RECORD, or the one element type of a LIST
+ * @param since the value of the component's {@link io.hotshard.api.Since}, or 0
+ * @param layout null unless this is a top-level record whose encoding differs from the inline form that children describe
  */
 public record ValueSchema(
         String name,
@@ -18,7 +22,9 @@ public record ValueSchema(
         boolean optional,
         boolean opaqueId,
         List<ValueSchema> children,
-        List<String> constants) {
+        List<String> constants,
+        int since,
+        @Nullable ColumnLayout layout) {
     private static final ClassValue<ValueSchema> RECORD_SCHEMAS = new ClassValue<>() {
         @Override
         protected ValueSchema computeValue(Class<?> recordType) {
@@ -32,7 +38,30 @@ public record ValueSchema(
 
     /** Returns the schema of a top-level record. */
     static ValueSchema parseFields(List<Field> fields) {
-        return parseField(new Field("", Schema.formatKind(Kind.RECORD), fields, List.of()));
+        ValueSchema inline = parseField(new Field("", Schema.formatKind(Kind.RECORD), fields, List.of()));
+        return new ValueSchema(
+                "", Kind.RECORD, false, false, inline.children, List.of(), 0, ColumnLayout.createLayout(inline));
+    }
+
+    /** Describes the components of a row that are not part of its key. */
+    public static ValueSchema describeRowValue(Class<?> rowType) {
+        return parseFields(Schema.describeValueFields(rowType));
+    }
+
+    /** Describes a row of table, with the enum constants that any schema of history has appended. */
+    public static ValueSchema describeRow(Table<?> table, List<Schema> history) {
+        List<Field> fields = Schema.describeFields(table.getRowType());
+        for (Schema schema : history) {
+            for (Schema.TableSchema other : schema.tables()) {
+                fields = other.id() == table.getId() ? Field.mergeConstants(fields, other.fields()) : fields;
+            }
+        }
+        return parseFields(fields);
+    }
+
+    /** Returns the inline form of the top-level record in input. */
+    public ByteReader openInline(ByteReader input, ColumnLayout.Usage usage) {
+        return layout == null ? input : layout.openInline(input, usage);
     }
 
     public ValueSchema getElement() {
@@ -80,7 +109,8 @@ public record ValueSchema(
     }
 
     private static ValueSchema parseField(Field field) {
-        String type = field.type().substring(field.canBeAbsent() ? Field.OPTIONAL_PREFIX.length() : 0);
+        String[] typeAndRevision = field.type().split(Field.SINCE_SEPARATOR, 2);
+        String type = typeAndRevision[0].substring(field.canBeAbsent() ? Field.OPTIONAL_PREFIX.length() : 0);
         String kindName = type.split(" ", 2)[0];
         Kind kind = Kind.valueOf(kindName.toUpperCase(Locale.ROOT));
         List<Field> children = field.fields();
@@ -94,6 +124,8 @@ public record ValueSchema(
                 field.canBeAbsent(),
                 type.endsWith(Field.OPAQUE_ID_SUFFIX),
                 children.stream().map(ValueSchema::parseField).toList(),
-                field.constants());
+                field.constants(),
+                typeAndRevision.length == 1 ? 0 : Integer.parseInt(typeAndRevision[1]),
+                null);
     }
 }

@@ -45,6 +45,15 @@ public final class Plan {
             throw new IllegalArgumentException("setting " + name + " would exceed " + SettingRecord.MAX_COUNT
                     + " settings, or has the hash of another name");
         }
+        int totalBytes = value.length
+                + state.getSettings().stream()
+                        .filter(other -> !other.name().equals(name))
+                        .mapToInt(other -> other.value().length)
+                        .sum();
+        if (totalBytes > SettingRecord.MAX_TOTAL_BYTES) {
+            throw new IllegalArgumentException("with setting " + name + ", totalBytes=" + totalBytes + " would exceed "
+                    + SettingRecord.MAX_TOTAL_BYTES);
+        }
         if (current == null || !Arrays.equals(current.value(), value)) {
             putSetting(new SettingRecord(name, current == null ? 1 : current.version() + 1, value, false));
         }

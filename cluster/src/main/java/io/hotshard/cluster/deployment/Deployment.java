@@ -6,6 +6,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param frontEnds the release whose functions the HTTP front ends offer
  * @param legacyVersions the applications that ran before the upgrade to this format, until their results expire
  * @param stagedIds the configured applications that were staged after engines, whose history therefore lacks them
+ * @param rollbackTarget the release that a rollback deploys again. It is null after a rollback, so that a repeated one changes nothing.
  */
 public record Deployment(
         int formatVersion,
@@ -27,7 +29,8 @@ public record Deployment(
         Release engines,
         Release frontEnds,
         @Nullable Blob legacyVersions,
-        List<String> stagedIds) {
+        List<String> stagedIds,
+        @Nullable Release rollbackTarget) {
     public static final String SETTING_NAME = "application";
 
     private static final int FORMAT_VERSION = 3;
@@ -48,7 +51,7 @@ public record Deployment(
     }
 
     public static Deployment createRunning(long revision, Release release, @Nullable Blob legacyVersions) {
-        return new Deployment(FORMAT_VERSION, revision, release, release, release, legacyVersions, List.of());
+        return new Deployment(FORMAT_VERSION, revision, release, release, release, legacyVersions, List.of(), null);
     }
 
     /** Returns the deployment of a new cluster. All its nodes derive an equal one from their configuration. */
@@ -99,7 +102,8 @@ public record Deployment(
     public List<Blob> listBlobs() {
         return Stream.concat(
                         listReleases().stream().flatMap(release -> release.listBlobs().stream()),
-                        Stream.ofNullable(legacyVersions))
+                        Stream.of(legacyVersions, rollbackTarget == null ? null : rollbackTarget.jar())
+                                .filter(Objects::nonNull))
                 .toList();
     }
 
@@ -110,10 +114,18 @@ public record Deployment(
 
     /** release replaces a staged one that has never run. The caller has checked it against the history of engines. */
     public Deployment stageRelease(Release release) {
-        return stageRelease(release, legacyVersions);
+        boolean isRepeated = release.applicationId().equals(engines.applicationId());
+        return stageRelease(
+                release, legacyVersions, !isRepeated ? engines : getPhase() == Phase.STAGING ? null : rollbackTarget);
     }
 
+    /** Stages the release of a restore or a rollback, which no rollback undoes. */
     public Deployment stageRelease(Release release, @Nullable Blob newLegacyVersions) {
+        return stageRelease(release, newLegacyVersions, null);
+    }
+
+    private Deployment stageRelease(
+            Release release, @Nullable Blob newLegacyVersions, @Nullable Release newRollbackTarget) {
         if (release.version() < getNextVersion()) {
             throw new IllegalStateException("version=" + release.version() + " does not follow staged=" + staged);
         }
@@ -123,20 +135,45 @@ public record Deployment(
                         .toList()
                 : stagedIds;
         return new Deployment(
-                formatVersion, revision + 1, release, engines, frontEnds, newLegacyVersions, newStagedIds);
+                formatVersion,
+                revision + 1,
+                release,
+                engines,
+                frontEnds,
+                newLegacyVersions,
+                newStagedIds,
+                newRollbackTarget);
     }
 
     public Deployment advancePhase() {
         return switch (getPhase()) {
             case STAGING ->
-                new Deployment(formatVersion, revision + 1, staged, staged, frontEnds, legacyVersions, List.of());
-            case SWITCHING_SHARDS -> createRunning(revision + 1, engines, legacyVersions);
+                new Deployment(
+                        formatVersion,
+                        revision + 1,
+                        staged,
+                        staged,
+                        frontEnds,
+                        legacyVersions,
+                        List.of(),
+                        rollbackTarget);
+            case SWITCHING_SHARDS ->
+                new Deployment(
+                        formatVersion,
+                        revision + 1,
+                        engines,
+                        engines,
+                        engines,
+                        legacyVersions,
+                        List.of(),
+                        rollbackTarget);
             case RUNNING -> throw new IllegalStateException("revision=" + revision + " has no deploy in progress");
         };
     }
 
     public Deployment replaceLegacyVersions(@Nullable Blob newLegacyVersions) {
-        return new Deployment(formatVersion, revision + 1, staged, engines, frontEnds, newLegacyVersions, stagedIds);
+        return new Deployment(
+                formatVersion, revision + 1, staged, engines, frontEnds, newLegacyVersions, stagedIds, rollbackTarget);
     }
 
     public Deployment raiseRevision(long minRevision) {
@@ -147,7 +184,8 @@ public record Deployment(
                 engines,
                 frontEnds,
                 legacyVersions,
-                stagedIds);
+                stagedIds,
+                rollbackTarget);
     }
 
     private static boolean isOrdered(Release older, Release newer) {

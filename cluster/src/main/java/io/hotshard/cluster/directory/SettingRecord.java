@@ -7,8 +7,10 @@ package io.hotshard.cluster.directory;
  * @param applied whether all live nodes have applied this version
  */
 public record SettingRecord(String name, long version, byte[] value, boolean applied) {
-    /** With MAX_COUNT, keeps all settings within the argument size of one call. */
     public static final int MAX_VALUE_BYTES = 32 * 1024;
 
-    public static final int MAX_COUNT = 6;
+    /** Keeps all settings within the argument size of one call. */
+    public static final int MAX_TOTAL_BYTES = 6 * MAX_VALUE_BYTES;
+
+    public static final int MAX_COUNT = 16;
 }

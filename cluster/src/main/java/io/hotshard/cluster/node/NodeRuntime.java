@@ -13,6 +13,7 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.AvoidedZone;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.protocol.Frames;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -50,6 +52,9 @@ public final class NodeRuntime implements NodeHost {
     private final Map<String, SettingListener> listenersBySettingName = new HashMap<>();
     private final Map<String, Consumer<SettingListener>> undeliveredSettings = new HashMap<>();
 
+    /** Guarded by this. */
+    private Set<String> pausedFunctionNames;
+
     private volatile Catalog catalog;
     private volatile ClusterState state;
     private volatile List<HotPartitions> hotPartitions = List.of();
@@ -58,7 +63,6 @@ public final class NodeRuntime implements NodeHost {
     public NodeRuntime(NodeOptions options, Catalog catalog, NodePlatform platform, NodeTransport transport)
             throws IOException {
         this.options = options;
-        this.catalog = catalog;
         this.platform = platform;
         rowBudget = new RowMemoryBudget(options.controlOptions().rowMemoryBytes());
         RandomGenerator relayRandom = platform.createRandom(Frames.NO_SHARD);
@@ -66,6 +70,8 @@ public final class NodeRuntime implements NodeHost {
                 transport, platform.getAgentDisk(), platform.getClock(), platform.createRandom(Frames.NO_SHARD));
         agent = new NodeAgent(options.nodeId(), options.initialState(), options.controlOptions(), environment, this);
         state = agent.getState();
+        pausedFunctionNames = Set.copyOf(PausedFunctions.readNames(state));
+        this.catalog = catalog.withPausedFunctions(pausedFunctionNames);
         int replicaCount = state.getShardsOnNode(options.nodeId()).size() + SPARE_REPLICA_COUNT;
         // A limit can be Long.MAX_VALUE, at which the cast saturates.
         double dataBytes = (double) options.controlOptions().rowMemoryBytes()
@@ -86,6 +92,7 @@ public final class NodeRuntime implements NodeHost {
         for (String name : List.of(AvoidedZone.SETTING_NAME, AvoidedZone.OUTAGE_SETTING_NAME)) {
             listenersBySettingName.put(name, (_, onApplied) -> onApplied.run());
         }
+        listenersBySettingName.put(PausedFunctions.SETTING_NAME, this::pauseFunctions);
     }
 
     public MemoryBudget getMemoryBudget() {
@@ -157,8 +164,9 @@ public final class NodeRuntime implements NodeHost {
         return listenersBySettingName.containsKey(settingName);
     }
 
-    /** Switches the replicas of data shards, present and future, to newCatalog. onUpdated then runs on any thread. */
-    public void updateCatalog(Catalog newCatalog, Runnable onUpdated) {
+    /** Switches the replicas of data shards, present and future, to release. onUpdated then runs on any thread. */
+    public synchronized void updateCatalog(Catalog release, Runnable onUpdated) {
+        Catalog newCatalog = release.withPausedFunctions(pausedFunctionNames);
         catalog = newCatalog;
         List<ReplicaLifecycle> dataReplicas = getReplicas().stream()
                 .filter(replica -> replica.getShardId() != DirectoryShard.SHARD_ID)
@@ -260,6 +268,11 @@ public final class NodeRuntime implements NodeHost {
     @Override
     public int measureBusyPercent() {
         return platform.measureBusyPercent();
+    }
+
+    private synchronized void pauseFunctions(SettingRecord setting, Runnable onApplied) {
+        pausedFunctionNames = Set.copyOf(PausedFunctions.decodeNames(setting.value()));
+        updateCatalog(catalog, onApplied);
     }
 
     private void deliverSetting(String settingName) {

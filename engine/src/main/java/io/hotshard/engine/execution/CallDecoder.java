@@ -77,8 +77,16 @@ final class CallDecoder {
         if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
+        if (catalog.isPaused(function)) {
+            return refuseArguments(catalog, call, frame, function, describePause(function), false);
+        }
         return (lookahead != null && lookahead.tryBindArguments(call, catalog, function))
                 || bindArguments(call, catalog, function, frame);
+    }
+
+    private static CallError describePause(TransactionFunction<?, ?> function) {
+        return new CallError(
+                ErrorCode.FUNCTION_PAUSED, Outcome.NOT_APPLIED, "an operator has paused function " + function);
     }
 
     /** Returns false if call needs a home record and is not at its record partition, and has been redirected there. */

@@ -205,6 +205,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         }
         try {
             decodeCall(call, catalog, new ByteReader(scratch.getArray(), 0, length));
+            if (catalog.isPaused(call.function)) {
+                recordFailure(key, "function " + call.function + " is paused");
+                return false;
+            }
             return true;
         } catch (Throwable thrown) {
             recordFailure(key, "the call cannot be decoded: " + FunctionRunner.describeThrowable(thrown));

@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionMonitor.Phase;
@@ -8,8 +9,10 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.protocol.CallError;
@@ -77,10 +80,8 @@ public final class FunctionRunner {
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
             }
-            String decodingFailure = transaction.getDecodingFailure();
-            return decodingFailure == null
-                    ? status
-                    : refuseExecution(createRetryableError(decodingFailure), output, replyOffset);
+            CallError decodingFailure = transaction.getDecodingFailure();
+            return decodingFailure == null ? status : refuseExecution(decodingFailure, output, replyOffset);
         } catch (Throwable thrown) {
             if (monitor.permitsRetry(call.function)) {
                 return Status.INTERRUPTED;
@@ -88,9 +89,9 @@ public final class FunctionRunner {
             if (monitor.isHeapExhaustedByOthers(thrown)) {
                 return refuseExecution(HEAP_EXHAUSTED, output, replyOffset);
             }
-            String decodingFailure = transaction.getDecodingFailure();
+            CallError decodingFailure = transaction.getDecodingFailure();
             if (decodingFailure != null) {
-                return refuseExecution(createRetryableError(decodingFailure), output, replyOffset);
+                return refuseExecution(decodingFailure, output, replyOffset);
             }
             CallError error = describeFailure(call.function, thrown, ErrorCode.FUNCTION_FAILED);
             if (!transaction.getLendableAccesses().hasMissingRows()) {
@@ -129,6 +130,15 @@ public final class FunctionRunner {
         return formatSafely(thrown, thrown::toString, MAX_MESSAGE_CHARS);
     }
 
+    /** A deploy that is in progress ends within seconds, so its calls are retried. A rollback lasts. */
+    static CallError describeUndecodableRow(Catalog catalog, Table<?> table, MalformedDataException cause) {
+        String message = "a row of table " + table + " needs a newer version of the application than version="
+                + catalog.getVersion() + ": " + cause.getMessage();
+        return catalog.hasWithdrawnConstants(table)
+                ? new CallError(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED, message)
+                : createRetryableError(message);
+    }
+
     private static CallError createRetryableError(String message) {
         return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
     }
@@ -136,7 +146,7 @@ public final class FunctionRunner {
     private static Status refuseExecution(CallError error, ByteWriter output, int replyOffset) {
         output.truncate(replyOffset);
         output.writeBytes(error.encodeReply());
-        return Status.REFUSED;
+        return error.code().isRetryable() ? Status.REFUSED : Status.FAILED;
     }
 
     /** A scheduled call fails even if refusal is retryable, so that it is retried with backoff. */

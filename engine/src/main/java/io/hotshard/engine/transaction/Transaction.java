@@ -16,6 +16,7 @@ import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.protocol.CallError;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
 import java.util.Collections;
@@ -50,7 +51,7 @@ public final class Transaction extends AbstractTransactionContext {
     /** Whether the write set has come near its limits, and so holds all writes. */
     private boolean bypassesCache;
 
-    private @Nullable String decodingFailure;
+    private @Nullable CallError decodingFailure;
 
     public Transaction(
             RowStore rows, ShardMetadata metadata, Loans loans, ScheduledCallEncoder scheduler, RowCache rowCache) {
@@ -102,7 +103,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     /** Returns why a stored row could not be decoded, even if the function caught that, or null. */
     @Nullable
-    String getDecodingFailure() {
+    CallError getDecodingFailure() {
         return decodingFailure;
     }
 
@@ -395,8 +396,7 @@ public final class Transaction extends AbstractTransactionContext {
         try {
             row = table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value);
         } catch (MalformedDataException e) {
-            decodingFailure = "a row of table " + table + " needs a newer version of the application than version="
-                    + getCall().catalog.getVersion() + ": " + e.getMessage();
+            decodingFailure = FunctionRunner.describeUndecodableRow(getCall().catalog, table, e);
             throw e;
         }
         if (value.hasRemaining()) {

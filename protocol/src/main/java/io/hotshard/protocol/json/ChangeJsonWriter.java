@@ -10,6 +10,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.schema.ColumnLayout;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.protocol.feed.ChangeReader;
@@ -30,11 +31,17 @@ public final class ChangeJsonWriter {
     /** Decodes as the default of any appended component. */
     private static final byte[] DEFAULT_VALUE = new byte[64 * 1024];
 
+    private static final ByteReader NO_VALUE = new ByteReader(new byte[0]);
+
     /** keyIndex is 0 for the partition ID, and -1 for a part of the value. */
     private record Column(SerializableString name, ValueSchema schema, int keyIndex) {}
 
     private record Layout(
-            SerializableString tableName, PartitionKind partitionKind, List<Column> keys, List<Column> columns) {}
+            SerializableString tableName,
+            PartitionKind partitionKind,
+            List<Column> keys,
+            List<Column> columns,
+            ValueSchema value) {}
 
     private final boolean quotesLargeIntegers;
     private final JsonGenerator output;
@@ -60,19 +67,20 @@ public final class ChangeJsonWriter {
         };
     }
 
-    /** Sets the declaration by which the later changes of a table are decoded. */
-    public void setTable(Table<?> table) {
+    /** Sets the declaration by which the later changes of a table are decoded. history has the constants that a rollback has withdrawn. */
+    public void setTable(Table<?> table, List<Schema> history) {
         List<String> keyNames = Schema.describeTable(table).keys().stream()
                 .map(typeAndName -> typeAndName.substring(typeAndName.indexOf(' ') + 1))
                 .toList();
-        List<Column> columns = ValueSchema.describeRecord(table.getRowType()).children().stream()
+        List<Column> columns = ValueSchema.describeRow(table, history).children().stream()
                 .map(schema -> new Column(new SerializedString(schema.name()), schema, keyNames.indexOf(schema.name())))
                 .toList();
         layoutsByTableId[table.getId()] = new Layout(
                 new SerializedString(table.getName()),
                 table.getPartitionKind(),
                 columns.stream().filter(column -> column.keyIndex >= 0).toList(),
-                columns);
+                columns,
+                ValueSchema.describeRowValue(table.getRowType()));
     }
 
     public void writeChange(ChangeReader change) throws IOException {
@@ -108,10 +116,14 @@ public final class ChangeJsonWriter {
         output.writeFieldName(TABLE);
         output.writeString(layout.tableName);
         output.writeFieldName(KEY);
-        writeColumns(layout.keys, partitionId, change);
+        writeColumns(layout.keys, partitionId, change, NO_VALUE);
         if (change.getType() != ChangeType.DELETE) {
             output.writeFieldName(ROW);
-            writeColumns(layout.columns, partitionId, change);
+            writeColumns(
+                    layout.columns,
+                    partitionId,
+                    change,
+                    layout.value.openInline(change.getValue(), ColumnLayout.Usage.ROW));
         }
         writeHash(PARTITION_HASH, change.getPartitionHash());
         output.writeFieldName(TIME_MS);
@@ -129,14 +141,15 @@ public final class ChangeJsonWriter {
         }
     }
 
-    private void writeColumns(List<Column> columns, long partitionId, ChangeReader change) throws IOException {
+    private void writeColumns(List<Column> columns, long partitionId, ChangeReader change, ByteReader value)
+            throws IOException {
         output.writeStartObject();
         for (Column column : columns) {
             switch (column.keyIndex) {
                 case 0 -> writeKey(column, partitionId);
                 case 1 -> writeKey(column, change.getFirstKey());
                 case 2 -> writeKey(column, change.getSecondKey());
-                default -> copyComponent(column, change.getValue());
+                default -> copyComponent(column, value);
             }
         }
         output.writeEndObject();

@@ -8,6 +8,7 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Utf8;
+import io.hotshard.api.schema.ColumnLayout;
 import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.protocol.LogText;
 import java.io.IOException;
@@ -44,6 +45,12 @@ final class JsonTranscoder {
     /** Omits the trailing nulls of a record above the limit of arguments, since a deploy can have appended them. */
     byte[] transcodeRecord(ValueSchema schema) throws IOException {
         int significantLength = copyRecord(schema);
+        ColumnLayout layout = schema.layout();
+        if (layout != null) {
+            ByteWriter columns = new ByteWriter();
+            layout.writeColumns(output, ColumnLayout.Usage.ARGUMENTS, columns);
+            return columns.toByteArray();
+        }
         if (output.getLength() > Limits.MAX_ARGUMENT_BYTES) {
             output.truncate(significantLength);
         }

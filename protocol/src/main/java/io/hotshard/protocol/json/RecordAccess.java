@@ -36,6 +36,10 @@ public final class RecordAccess {
     /** Returns how many of record's last components are null. */
     public static int countTrailingNulls(Record record) {
         RecordAccess access = getAccess(record.getClass());
+        if (access.schema.hasNestedSince()) {
+            // The encoding can end with the values of a nested component.
+            return 0;
+        }
         int nullCount = 0;
         for (RecordSchema.Component component : access.getComponents()) {
             nullCount = access.getValue(record, component) == null ? nullCount + 1 : 0;

@@ -15,6 +15,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.ResultCodec;
+import io.hotshard.api.schema.ColumnLayout;
 import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.api.schema.RefusedRecords;
 import io.hotshard.api.schema.ValueSchema;
@@ -97,14 +98,17 @@ public final class RecordJson {
 
     /**
      * Formats a binary result, so that the text depends on no constructor, accessor or appended field. Fields that
-     * function lacks remain in result, and a constant that it lacks causes a MalformedDataException.
+     * function lacks remain in result, and a constant that it lacks causes a MalformedDataException. So does a result
+     * that lacks a field of a nested record.
      */
     public static byte[] formatResult(FunctionSignature.Version function, ByteReader result) {
         String rejection = ResultCodec.readRejection(result, function.rejections());
+        ByteReader value =
+                rejection == null ? function.value().openInline(result, ColumnLayout.Usage.EXACT_RESULT) : result;
         return formatJson(output -> {
             output.writeStartObject();
             output.writeStringField(STATUS_FIELD, rejection == null ? OK_STATUS : Result.formatStatus(rejection));
-            new ResultTranscoder(result, output).copyComponents(function.value());
+            new ResultTranscoder(value, output).copyComponents(function.value());
             output.writeEndObject();
         });
     }

@@ -5,6 +5,7 @@ import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.AvoidedZone;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.NodeZones;
@@ -186,6 +187,9 @@ final class ClusterAssessment {
         if (deployment != null && deployment.getPhase() != Deployment.Phase.RUNNING) {
             operations.add("deploying version " + deployment.staged().version());
         }
+        PausedFunctions.readNames(state)
+                .forEach(name ->
+                        operations.add("pausing function " + name + " until 'hotshard function resume " + name + "'"));
         state.getNodes().stream()
                 .filter(node -> node.state() == NodeRecord.State.LEAVING)
                 .forEach(node ->

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.DeploymentPolicy;
@@ -17,10 +18,13 @@ import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the application of a running cluster. It stages a release in the {@link Deployment}, and reports how the
@@ -39,6 +43,32 @@ public final class Deployer {
 
     /** The history of deployment includes shardLineage, unless the directory has lost a deploy. */
     record ClusterApplication(SchemaLineage shardLineage, Deployment deployment) {}
+
+    /**
+     * A deploy that has passed all checks, and has changed nothing yet.
+     *
+     * @param jar null for the bundled application
+     * @param active the schema that runs
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Plans are not compared.
+    public record Plan(
+            Deployment checked,
+            long version,
+            byte @Nullable [] jar,
+            ApplicationDescriptor candidate,
+            ApplicationHistory history,
+            Schema active,
+            boolean isRollback) {
+        /** Returns one line for each table, function, field and constant that the deploy adds or removes. */
+        public List<String> describeChanges() {
+            return Stream.concat(
+                            SchemaComparison.listDifferences(candidate.schema(), active).stream()
+                                    .map(subject -> "adds " + subject),
+                            SchemaComparison.listDifferences(active, candidate.schema()).stream()
+                                    .map(subject -> "removes " + subject))
+                    .toList();
+        }
+    }
 
     private final AdminClient admin;
     private final ApplicationPeers nodes;
@@ -62,6 +92,14 @@ public final class Deployer {
         return new ClusterApplication(admin.fetchShardLineage(), fetchDeployment(admin));
     }
 
+    /** Returns the schema that the shards run. */
+    public static Schema fetchSchema(ClusterFile cluster) throws IOException {
+        Release running = fetchDeployment(new AdminClient(cluster)).engines();
+        return running.readHistory(new ApplicationPeers(cluster)::fetchPart)
+                .schemas()
+                .get(running.schemaIndex());
+    }
+
     /** Deploys a jar that has all its libraries. */
     public long deployJar(byte[] jar, boolean allowRemovals) throws IOException {
         return deployJar(jar, allowRemovals, false);
@@ -69,11 +107,44 @@ public final class Deployer {
 
     /** Returns the new version. Throws ConfigurationException, having changed nothing, if the jar is refused. */
     public long deployJar(byte[] jar, boolean allowRemovals, boolean allowMissingClasses) throws IOException {
+        return runPlan(planDeploy(jar, allowRemovals, allowMissingClasses));
+    }
+
+    /** Throws ConfigurationException if the jar is refused. */
+    public Plan planDeploy(byte[] jar, boolean allowRemovals, boolean allowMissingClasses) throws IOException {
         if (!allowMissingClasses) {
             LoadedApplication.checkLibraries(jar);
         }
         ApplicationDescriptor candidate = ApplicationCode.loadJar(jar).describeApplication(_ -> {});
+        return checkCandidate(fetchApplication(admin), jar, candidate, allowRemovals, false);
+    }
+
+    /** Plans the deploy of the application that ran before the last one was staged. */
+    public Plan planRollback() throws IOException {
         ClusterApplication application = fetchApplication(admin);
+        Release target = application.deployment().rollbackTarget();
+        if (target == null) {
+            throw new ConfigurationException(
+                    "version " + application.deployment().staged().version()
+                            + " is the first, or comes from a rollback or a restore, so there is no deploy to undo; deploy a jar instead");
+        }
+        byte[] jar = target.jar() == null ? null : target.jar().readContent(nodes::fetchPart);
+        ApplicationDescriptor candidate = (jar == null ? ApplicationCode.loadFile(null) : ApplicationCode.loadJar(jar))
+                .describeApplication(_ -> {});
+        if (jar == null && !candidate.id().equals(target.applicationId())) {
+            throw new ConfigurationException("version " + target.version()
+                    + " is the bundled application of another release; deploy a jar instead");
+        }
+        return checkCandidate(application, jar, candidate, true, true);
+    }
+
+    private Plan checkCandidate(
+            ClusterApplication application,
+            byte @Nullable [] jar,
+            ApplicationDescriptor candidate,
+            boolean allowRemovals,
+            boolean isRollback)
+            throws IOException {
         Deployment deployment = application.deployment();
         SchemaLineage shardLineage = application.shardLineage();
         Release running = deployment.engines();
@@ -99,9 +170,24 @@ public final class Deployer {
             }
         }
         long version = Math.max(deployment.getNextVersion(), shardLineage.lastVersion() + 1);
-        Blob.writeContent(jar, nodes::uploadPart);
-        Release release = history.createRelease(version, candidate, Origin.COMMAND, nodes::uploadPart);
-        deployRelease(deployment, release, current -> current.stageRelease(release));
+        return new Plan(deployment, version, jar, candidate, history, active, isRollback);
+    }
+
+    /** Returns the new version, once all live nodes run it. */
+    public long runPlan(Plan plan) throws IOException {
+        byte[] jar = plan.jar();
+        if (jar != null) {
+            Blob.writeContent(jar, nodes::uploadPart);
+        }
+        // The bundled application follows the installed release, as it did before the deploy.
+        Origin origin = jar == null ? Origin.CONFIGURATION : Origin.COMMAND;
+        Release release = plan.history().createRelease(plan.version(), plan.candidate(), origin, nodes::uploadPart);
+        deployRelease(
+                plan.checked(),
+                release,
+                current -> plan.isRollback()
+                        ? current.stageRelease(release, current.legacyVersions())
+                        : current.stageRelease(release));
         return release.version();
     }
 

@@ -1,6 +1,8 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
+import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.Schema.TableSchema;
 import io.hotshard.client.ClusterFile;
@@ -33,8 +35,11 @@ public final class TableResolver {
 
     public static JsonChangeFeed.Declarations loadRunningDeclarations(ClusterFile cluster) throws IOException {
         Release running = Deployer.fetchDeployment(new AdminClient(cluster)).engines();
-        LoadedApplication application = loadApplication(running.jar(), new ApplicationPeers(cluster)::fetchPart, null);
-        return new JsonChangeFeed.Declarations(running.version(), application.catalog());
+        Blob.PartReader parts = new ApplicationPeers(cluster)::fetchPart;
+        Catalog catalog = loadApplication(running.jar(), parts, null).catalog();
+        return new JsonChangeFeed.Declarations(
+                running.version(),
+                catalog.withHistory(running.readHistory(parts).schemas(), LegacyResults.NONE));
     }
 
     private static LoadedApplication loadApplication(

@@ -6,6 +6,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Table;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.EncodedChangeFeed;
 import io.hotshard.client.HotshardClient;
@@ -33,6 +34,7 @@ public final class JsonChangeFeed implements AutoCloseable {
 
     private final DeclarationSource source;
     private final List<Table<?>> tables = new ArrayList<>();
+    private final List<Schema> initialHistory;
     private final EncodedChangeFeed feed;
     private long version;
 
@@ -47,13 +49,14 @@ public final class JsonChangeFeed implements AutoCloseable {
         Declarations declarations = source.fetchDeclarations(0);
         tableNames.forEach(name -> tables.add(requireTable(declarations.catalog(), name)));
         this.source = source;
+        this.initialHistory = declarations.catalog().getHistory();
         this.version = declarations.version();
         this.feed = client.openEncodedChangeFeed(tables, options, bufferBytes);
     }
 
     /** Returns only after the last page. */
     public void writePages(ChangeJsonWriter output) throws IOException, InterruptedException {
-        tables.forEach(output::setTable);
+        tables.forEach(table -> output.setTable(table, initialHistory));
         ChangeConsumer.EncodedPage page;
         do {
             page = feed.readPage(CURSOR_INTERVAL);
@@ -89,7 +92,8 @@ public final class JsonChangeFeed implements AutoCloseable {
             declarations = source.fetchDeclarations(minVersion);
         }
         version = declarations.version();
-        declarations.catalog().getTables().forEach(output::setTable);
+        Catalog catalog = declarations.catalog();
+        catalog.getTables().forEach(table -> output.setTable(table, catalog.getHistory()));
     }
 
     private static Table<?> requireTable(Catalog catalog, String name) {

@@ -32,6 +32,7 @@ final class ErrorResponses {
             case REQUEST_EXPIRED, CURSOR_EXPIRED -> HttpResponseStatus.GONE;
             case COMMIT_MISSING, COMMIT_LOST -> HttpResponseStatus.PRECONDITION_FAILED;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case FUNCTION_PAUSED -> HttpResponseStatus.LOCKED;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
             case FUNCTION_FAILED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;

@@ -54,8 +54,12 @@ final class CounterCluster implements AutoCloseable {
 
     /** Returns the body of the response, whatever its status. */
     JsonNode callOverHttp(int nodeId, String functionName, String argumentsJson) throws IOException {
-        Map<String, String> headers =
-                Map.of("Idempotency-Key", RequestId.generate().toString());
+        return callOverHttp(nodeId, functionName, argumentsJson, RequestId.generate());
+    }
+
+    JsonNode callOverHttp(int nodeId, String functionName, String argumentsJson, RequestId requestId)
+            throws IOException {
+        Map<String, String> headers = Map.of("Idempotency-Key", requestId.toString());
         return new ObjectMapper()
                 .readTree(http.sendPost(file.getNode(nodeId), "/v1/functions/" + functionName, headers, argumentsJson)
                         .body());

@@ -62,6 +62,7 @@ final class DeployRemnantTest {
     void deletesJarOfReplacedVersion() throws IOException, InterruptedException {
         startCluster(1);
         String digest = Blob.computeDigest(deployFunction("first"));
+        String rollbackDigest = Blob.computeDigest(deployFunction("previous"));
         String runningDigest = Blob.computeDigest(deployFunction("second"));
 
         Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
@@ -73,6 +74,7 @@ final class DeployRemnantTest {
         restartNode();
 
         assertFalse(files.containsPart(digest), "the replaced jar is still stored as " + digest);
+        assertTrue(files.containsPart(rollbackDigest), "the jar of a rollback was deleted");
         assertTrue(files.containsPart(runningDigest), "the running jar was deleted");
         restartNode();
         assertTrue(postCall(0, "second").contains("\"OK\""));

@@ -72,12 +72,43 @@ final class SchemaComparisonTest {
     }
 
     @Test
-    void refusesRollbackThatCouldNotReadEnumInRow() throws IOException {
+    void acceptsRollbackPastEnumConstantAndReservesItsIndex() throws IOException {
         Schema withBlue = describeJar(BASE.insertCode("colors", ", BLUE"));
+        List<Schema> history = List.of(base, withBlue);
+
         assertEquals(List.of(), SchemaComparison.findProblems(List.of(base), base, withBlue, false));
+        assertEquals(List.of(), SchemaComparison.findProblems(history, withBlue, base, false));
+        assertEquals(List.of(), SchemaComparison.findProblems(history, base, extended, false));
         assertProblem(
-                "field color constant BLUE is missing",
-                SchemaComparison.findProblems(List.of(base, withBlue), withBlue, base, true));
+                "constant BLUE would be read as GREEN",
+                SchemaComparison.findProblems(history, base, describeJar(BASE.insertCode("colors", ", GREEN")), true));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            , @Since(2) @Nullable String a, @Since(3) @Nullable String b | , @Since(3) @Nullable String c |
+            , @Since(2) @Nullable String a                               | , @Nullable String c           | parts.a would be read as c; keep it, and give each new field @Since(3)
+            , @Nullable String b, @Since(2) @Nullable String a           |                                | changes from [size] to [size, b]; keep its fields, and give each new field @Since(3)
+            , @Since(2) @Nullable String a, @Since(3) long b             |                                | argument parts.b is new but not @Nullable
+            , @Since(3) @Nullable String a                               |                                | parts.a changes from optional string since 2
+            """)
+    void acceptsOnlyLaterRevisionsInNestedRecords(String partFields, String argumentFields, String expectedText)
+            throws IOException {
+        CounterJar nested = BASE.insertCode("arguments", ", List<Part> parts")
+                .replaceCode(
+                        "public record Selection", "public record Part(long size /*part*/) {} public record Selection");
+        Schema active = describeJar(nested.insertCode("part", ", @Since(2) @Nullable String a"));
+        Schema candidate = describeJar(
+                nested.insertCode("part", partFields).insertCode("arguments", Objects.toString(argumentFields, "")));
+
+        List<String> problems =
+                SchemaComparison.findProblems(List.of(describeJar(nested), active), active, candidate, false);
+
+        if (expectedText == null) {
+            assertEquals(List.of(), problems);
+        } else {
+            assertProblem(expectedText, problems);
+        }
     }
 
     @ParameterizedTest
