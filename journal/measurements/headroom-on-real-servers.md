@@ -40,3 +40,8 @@ The next runs had 8 relays. Each ran once, on another leader, so they do not ran
 - Ordinary servers made 184 transfers in four minutes, so lightly loaded leaders got a higher threshold. That was not run here.
 - In one attempt a machine died just after the first start, and `isolate` wrongly reported that the directory had no leader.
 - Early grants were not compared.
+
+## The start of a sale
+
+**Question.** Which machine builds the first seconds' backlog, and does a second crowd on the same leader build it again? If not, the cause is
+compilation or first-touch memory. If so, it is the clients' move to relays. One machine has neither the steal nor the packet costs to show it.
