@@ -120,7 +120,7 @@ final class LeadershipPolicy {
         replica.setCompetingLoad(load.getCompetingCallsPerSecond());
         load.sampleQueue(engine.getQueuedCallCount());
         replica.setCpuSpeed(speeds.getReportedSpeed(nowNs));
-        speeds.addSample(engine.isServing() ? replica.getStatus().followers() : List.of(), nowNs);
+        speeds.addSample(engine.isServing() ? replica.getStatus().followers() : List.of(), load.needsCpu(), nowNs);
         hadBusierLeader = load.hasBusierLeader();
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {

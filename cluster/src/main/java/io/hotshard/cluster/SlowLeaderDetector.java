@@ -46,13 +46,16 @@ final class SlowLeaderDetector {
         return Math.min(cpuSpeed.getAsInt(), nowNs < speedLimitEndNs ? speedLimit : Integer.MAX_VALUE);
     }
 
-    /** newFollowers is empty unless this replica leads. */
-    void addSample(List<FollowerStatus> newFollowers, long nowNs) {
+    /**
+     * newFollowers is empty unless this replica leads. A small difference counts only while needsCpu holds, or else the
+     * transfer would fall into a sale's first second.
+     */
+    void addSample(List<FollowerStatus> newFollowers, boolean needsCpu, long nowNs) {
         followers = newFollowers;
         if (followers.isEmpty()) {
             speedBeforeLeading = cpuSpeed.getAsInt();
         }
-        fasterSinceNsByNodeId = updateStartTimes(fasterSinceNsByNodeId, slowLeaderPercent, nowNs);
+        fasterSinceNsByNodeId = needsCpu ? updateStartTimes(fasterSinceNsByNodeId, slowLeaderPercent, nowNs) : Map.of();
         muchFasterSinceNsByNodeId =
                 updateStartTimes(muchFasterSinceNsByNodeId, Math.max(slowLeaderPercent, LIGHT_LOAD_PERCENT), nowNs);
     }

@@ -46,6 +46,15 @@ final class SlowLeaderTest {
     }
 
     @Test
+    void keepsLeaderWithTwoThirdsOfTheSpeedWhileSaleStarts() {
+        scenario.cluster.getNodes().forEach(node -> node.getCpu().setSlowdown(2));
+        scenario.getHotNode().getCpu().setSlowdown(3);
+        scenario.cluster.runFor(15_000);
+
+        assertEquals(0, scenario.runLoad(1, 2).electionCount());
+    }
+
+    @Test
     void keepsLeaderThatCostlierCallsOverload() {
         scenario.runLoad(1, 1);
 
