@@ -21,6 +21,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Record codecs](design/codecs.md)
 - [The collector of a node](design/collector.md)
 - [Checking the code against what it relies on](design/conformance.md)
+- [Pacing when every node is busy](design/congested-nodes.md)
 - [Which process is a node](design/connection-identity.md)
 - [The control plane](design/control-plane.md)
 - [The simulator's CPU model](design/cpu-model.md)

@@ -33,6 +33,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.transport.CallHandler;
@@ -67,6 +68,7 @@ final class Leader {
 
     private final int shardId;
     private final Clock clock;
+    private final PeerNetwork network;
     private final Replica replica;
     private final StreamReceiver<ClientConnection> queue;
     private final HeapAccount queueHeap;
@@ -113,6 +115,7 @@ final class Leader {
             PipelineStatistics pipelineStatistics) {
         this.shardId = context.shardId();
         this.clock = context.clock();
+        this.network = context.network();
         this.replica = replica;
         this.directory = directory;
         this.queue = queue;
@@ -317,6 +320,7 @@ final class Leader {
         if (nowNs >= nextTimerNs) {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
             continueWitnessCheck(nowNs);
+            pipeline.setCongested(network.isCongested());
             loans.runTimers();
             links.runTimers(linkUser, nowNs);
             trimBuffersIfIdle();
@@ -394,7 +398,8 @@ final class Leader {
     private long flushDueLinks(long nowNs) {
         if (getFlushTimeNs() <= nowNs) {
             int linkCount = links.flushLinks(nowNs);
-            cycle.recordFlush(executor.getParkedCallCount(), pipeline.getBaseIntervalNs(), nowNs);
+            cycle.recordFlush(
+                    executor.getParkedCallCount(), network.isCongested(), pipeline.getBaseIntervalNs(), nowNs);
             pipeline.setOwnerCount(cycle.isActive() ? linkCount : 0);
         }
         return getFlushTimeNs();

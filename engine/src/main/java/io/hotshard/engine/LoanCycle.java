@@ -29,8 +29,8 @@ final class LoanCycle {
         return flushTimeNs;
     }
 
-    void recordFlush(int parkedCallCount, long batchIntervalNs, long nowNs) {
-        isActive = parkedCallCount - earlierCallCount >= MIN_CALL_COUNT;
+    void recordFlush(int parkedCallCount, boolean isCongested, long batchIntervalNs, long nowNs) {
+        isActive = isCongested || parkedCallCount - earlierCallCount >= MIN_CALL_COUNT;
         earlierCallCount = parkedCallCount;
         flushTimeNs = nowNs + MAX_INTERVAL_COUNT * batchIntervalNs;
         hasResumeBacklog = true;

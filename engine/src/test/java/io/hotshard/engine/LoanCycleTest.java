@@ -12,8 +12,16 @@ final class LoanCycleTest {
     private final LoanCycle cycle = new LoanCycle();
 
     @Test
+    void isActiveWithFewCallsOnlyWhileTheNodeIsCongested() {
+        cycle.recordFlush(1, true, INTERVAL_NS, 0);
+        assertTrue(cycle.isActive());
+        cycle.recordFlush(1, false, INTERVAL_NS, INTERVAL_NS);
+        assertFalse(cycle.isActive());
+    }
+
+    @Test
     void flushesAtTheNextCommitOrAfterTwoIntervals() {
-        cycle.recordFlush(LoanCycle.MIN_CALL_COUNT, INTERVAL_NS, 0);
+        cycle.recordFlush(LoanCycle.MIN_CALL_COUNT, false, INTERVAL_NS, 0);
         assertTrue(cycle.isActive());
         assertEquals(2 * INTERVAL_NS, cycle.getFlushTimeNs());
         cycle.recordCommit(5);
@@ -22,17 +30,17 @@ final class LoanCycleTest {
 
     @Test
     void ignoresCallsThatStayParkedForAnUnavailableOwner() {
-        cycle.recordFlush(1_000, INTERVAL_NS, 0);
-        cycle.recordFlush(1_001, INTERVAL_NS, INTERVAL_NS);
+        cycle.recordFlush(1_000, false, INTERVAL_NS, 0);
+        cycle.recordFlush(1_001, false, INTERVAL_NS, INTERVAL_NS);
         assertFalse(cycle.isActive());
     }
 
     @Test
     void letsNewCallsOvertakeOnlyUntilTheNextFlush() {
-        cycle.recordFlush(100, INTERVAL_NS, 0);
+        cycle.recordFlush(100, false, INTERVAL_NS, 0);
         assertTrue(cycle.prefersNewCalls(false));
         assertTrue(cycle.prefersNewCalls(true));
-        cycle.recordFlush(200, INTERVAL_NS, INTERVAL_NS);
+        cycle.recordFlush(200, false, INTERVAL_NS, INTERVAL_NS);
         assertFalse(cycle.prefersNewCalls(true));
     }
 }

@@ -15,4 +15,9 @@ public interface PeerNetwork {
 
     /** Reports that LOANS frames for nodeId have stayed unanswered, so that the network can try another path. */
     default void reportUnresponsivePeer(int nodeId) {}
+
+    /** Returns whether this node has too many LOANS frames for a packet each, and no other node has capacity to relay them. */
+    default boolean isCongested() {
+        return false;
+    }
 }

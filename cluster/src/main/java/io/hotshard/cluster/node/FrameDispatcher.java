@@ -150,6 +150,11 @@ public final class FrameDispatcher implements PeerNetwork {
         relay.reportUnresponsivePeer(peerNodeId);
     }
 
+    @Override
+    public boolean isCongested() {
+        return relay.isCongested();
+    }
+
     void updateDirectory(Directory directory) {
         relay.updateDirectory(directory);
         directoryFrame = directory.encodeFrame();

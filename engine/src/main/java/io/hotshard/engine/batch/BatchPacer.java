@@ -15,6 +15,9 @@ final class BatchPacer {
 
     private static final long MAX_MANY_OWNER_INTERVAL_NS = 16_000_000;
 
+    /** Each batch of a congested node costs packets for all clients and neighbors. See journal/design/congested-nodes.md. */
+    private static final long MAX_CONGESTED_INTERVAL_NS = 24_000_000;
+
     /** Beside this much execution, the fixed cost of a batch is small. */
     private static final long MAX_EXECUTION_NS = 2_000_000;
 
@@ -30,6 +33,7 @@ final class BatchPacer {
     private long idleCloseTimeNs;
     private boolean shortened;
     private boolean hasManyOwners;
+    private boolean isCongested;
 
     BatchPacer(LongSupplier commitLatencyNs, long minIntervalNs) {
         this.commitLatencyNs = commitLatencyNs;
@@ -49,13 +53,17 @@ final class BatchPacer {
         executionNs += durationNs;
     }
 
+    void setCongested(boolean value) {
+        isCongested = value;
+    }
+
     void setOwnerCount(int ownerCount) {
         hasManyOwners = ownerCount >= MANY_OWNER_COUNT;
     }
 
     /** Halves the current interval, except with many owners, one of which nearly always has a contended row. */
     void shortenInterval() {
-        shortened = !hasManyOwners;
+        shortened = !hasManyOwners && !isCongested;
     }
 
     /**
@@ -69,9 +77,7 @@ final class BatchPacer {
     /** Starts the interval after a batch. */
     void startInterval(long nowNs) {
         // Commits slow down when cores or disks are busy, and fewer batches then relieve both.
-        long commitIntervalNs = hasManyOwners
-                ? Math.min(commitLatencyNs.getAsLong() * 5 / 2, MAX_MANY_OWNER_INTERVAL_NS)
-                : Math.min(commitLatencyNs.getAsLong() * 3 / 2, MAX_COMMIT_INTERVAL_NS);
+        long commitIntervalNs = computeCommitIntervalNs(commitLatencyNs.getAsLong());
         // The packets of a batch must fit in the time that execution leaves to the thread.
         meanExecutionNs += (Math.min(executionNs, MAX_EXECUTION_NS) - meanExecutionNs) / MEAN_WEIGHT;
         executionNs = 0;
@@ -81,5 +87,14 @@ final class BatchPacer {
         // Bursts come once per interval, so the batch after one waits a little longer, for the next.
         closeTimeNs = nowNs + (shortened ? baseIntervalNs * 3 / 2 : baseIntervalNs);
         shortened = false;
+    }
+
+    private long computeCommitIntervalNs(long latencyNs) {
+        if (isCongested) {
+            return Math.min(latencyNs * 5, MAX_CONGESTED_INTERVAL_NS);
+        }
+        return hasManyOwners
+                ? Math.min(latencyNs * 5 / 2, MAX_MANY_OWNER_INTERVAL_NS)
+                : Math.min(latencyNs * 3 / 2, MAX_COMMIT_INTERVAL_NS);
     }
 }

@@ -133,6 +133,11 @@ public final class CommitPipeline {
         pacer.setOwnerCount(ownerCount);
     }
 
+    /** See {@link io.hotshard.protocol.PeerNetwork#isCongested}. */
+    public void setCongested(boolean isCongested) {
+        pacer.setCongested(isCongested);
+    }
+
     /** Reports that many calls have just started to wait for the open batch. */
     public void closeBatchEarly() {
         pacer.shortenInterval();

@@ -20,6 +20,16 @@ final class BatchPacerTest {
         assertEquals(expectedIntervalUs, Math.round(pacer.getCloseTimeNs() / 1000.0));
     }
 
+    @ParameterizedTest(name = "commitUs={0}")
+    @CsvSource({"2000, 10000", "50000, 24000"})
+    void lengthensIntervalOfCongestedNodeAndDoesNotShortenIt(long commitUs, long expectedIntervalUs) {
+        BatchPacer pacer = new BatchPacer(() -> commitUs * 1000, MIN_INTERVAL_NS);
+        pacer.setCongested(true);
+        pacer.startInterval(0);
+        pacer.shortenInterval();
+        assertEquals(expectedIntervalUs * 1000, pacer.getCloseTimeNs());
+    }
+
     @Test
     void usesMinimumIntervalForSequentialCaller() {
         BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);

@@ -57,7 +57,7 @@ final class LinkRelay {
     /** The local frames since the last poll that have no relay. */
     private int burstFrameCount;
 
-    private double meanBurstFrameCount;
+    private volatile double meanBurstFrameCount;
 
     LinkRelay(RelayContext context, DirectPaths paths, RelaySelector relays) {
         this.context = context;
@@ -97,8 +97,8 @@ final class LinkRelay {
         }
     }
 
-    /** Returns whether this node is busy but has no relays, as when all nodes are busy. */
-    private boolean isMerging(long nowNs) {
+    /** Returns whether this node is busy but has no relays, as when all nodes are busy. Any thread. */
+    boolean isMerging(long nowNs) {
         return relays.isActive(nowNs) && meanBurstFrameCount >= MIN_MERGED_BURST_FRAME_COUNT;
     }
 
@@ -188,7 +188,8 @@ final class LinkRelay {
     /** Returns when to call it again, or Long.MAX_VALUE. */
     long poll(long nowNs) {
         if (burstFrameCount > 0) {
-            meanBurstFrameCount += (burstFrameCount - meanBurstFrameCount) / AVERAGED_BURST_COUNT;
+            double meanCount = meanBurstFrameCount;
+            meanBurstFrameCount = meanCount + (burstFrameCount - meanCount) / AVERAGED_BURST_COUNT;
             burstFrameCount = 0;
             if (isMerging(nowNs)) {
                 streams.flushAllStreams(nowNs);

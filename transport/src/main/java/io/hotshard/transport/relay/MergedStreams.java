@@ -12,8 +12,8 @@ final class MergedStreams {
     /** The interval per relay. It limits a busy node to 4,000 merged frames a second in each direction. */
     private static final long INTERVAL_PER_RELAY_NS = 250_000;
 
-    /** The longest time between two bursts of a busy shard's frames. */
-    private static final long MAX_HOLD_NS = 16_000_000;
+    /** Exceeds the time between two bursts of a congested node's frames. */
+    private static final long MAX_HOLD_NS = 30_000_000;
 
     private static final class Stream {
         final int nodeId;

@@ -131,6 +131,11 @@ public final class RelayRouter {
         }
     }
 
+    /** See {@link io.hotshard.protocol.PeerNetwork#isCongested}. */
+    public boolean isCongested() {
+        return links.isMerging(clock.getMonotonicNs());
+    }
+
     public void handlePeerConnect(int peerNodeId) {
         linkDriver.deliverInput(() -> paths.handleConnect(peerNodeId));
     }
