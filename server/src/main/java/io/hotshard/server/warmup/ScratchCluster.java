@@ -158,6 +158,11 @@ final class ScratchCluster implements AutoCloseable {
         }
     }
 
+    /** Delays each disk task by delayMs, for the next durationMs. */
+    void delayDisks(long delayMs, long durationMs) {
+        nodes.forEach(running -> running.node().getInjectedFaults().startSlowDisk(delayMs, durationMs));
+    }
+
     /** Stops the node that has run longest, without a handover, and starts it again. */
     void restartNextNode() throws IOException {
         nodes.remove().close();

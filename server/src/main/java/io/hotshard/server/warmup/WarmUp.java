@@ -52,6 +52,12 @@ final class WarmUp {
     private static final int FAILOVER_COUNT = 3;
     private static final int RELAYED_FAILOVER_COUNT = 2;
     private static final long STALL_MS = 100;
+    /** A sale fills its batches, which at the warm-up's rate takes commits this slow. */
+    private static final long SLOW_DISK_DELAY_MS = 30;
+
+    private static final long SLOW_DISK_DURATION_MS = 500;
+    private static final int SLOW_DISK_BURST_COUNT = 3;
+    private static final int SLOW_DISK_BURST_ROUND_COUNT = 96;
     private static final long ISOLATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long LATE_REQUEST_AGE_MS = 5_000;
     /** After this time, a warm-up that a function has blocked is abandoned. */
@@ -253,7 +259,11 @@ final class WarmUp {
 
     private void runUntilCompiled(ScratchCluster cluster, WarmUpClients clients) throws IOException {
         int failoverCount = 0;
-        while (runLightBursts(clients)) {
+        for (int cycle = 0; runLightBursts(clients); cycle++) {
+            if (cycle < SLOW_DISK_BURST_COUNT) {
+                cluster.delayDisks(SLOW_DISK_DELAY_MS, SLOW_DISK_DURATION_MS);
+                waitForBurst(clients.submitRounds(SLOW_DISK_BURST_ROUND_COUNT, 0));
+            }
             // The relays' first sessions precede the JIT's profiling, and a sale opens new ones.
             if (failoverCount < RELAYED_FAILOVER_COUNT && cluster.isRelaying()) {
                 failoverCount++;

@@ -102,6 +102,10 @@ final class Generation {
         return recordCount < recordLimit && RecordArena.HEADER_BYTES + resultLength <= arenaBytes - usedBytes;
     }
 
+    boolean isHalfFull() {
+        return recordCount >= recordLimit / 2 || usedBytes >= arenaBytes / 2;
+    }
+
     void add(
             long keyHash,
             long partitionHash,

@@ -1,9 +1,12 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.storage.NativeAllocator;
+import io.hotshard.storage.NativeMemory;
+import io.hotshard.storage.Prefaulter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Sizes generations from the memory budget, and accounts for and frees them. Shard thread only. */
 final class GenerationAllocator {
@@ -14,6 +17,8 @@ final class GenerationAllocator {
     static final int MAX_GENERATION_BYTES = 4 << 20;
     /** Index and arena then fill together at about 17 bytes per result. */
     private static final int GENERATION_BYTES_PER_SLOT = 32;
+
+    private static final int SMALL_GENERATION_DIVISOR = 16;
 
     static {
         Generation.linkNativeAccess();
@@ -56,8 +61,27 @@ final class GenerationAllocator {
 
     /** Returns an empty generation with capacity for resultLength bytes, even if that exceeds the budget. */
     Generation allocateGeneration(int resultLength) {
-        Generation generation =
-                isOversized(resultLength) ? createOversizedGeneration(resultLength) : takeSpareGeneration();
+        return addGeneration(
+                isOversized(resultLength) ? createOversizedGeneration(resultLength) : takeSpareGeneration());
+    }
+
+    /**
+     * Returns an empty generation with a fraction of the standard size, which needs no huge page. Returns null if the standard
+     * size needs none either, or if resultLength or the budget does not allow one.
+     */
+    @Nullable
+    Generation tryAllocateSmallGeneration(int resultLength) {
+        if (generationBytes < Prefaulter.HUGE_PAGE_BYTES
+                || resultLength > arenaBytes / SMALL_GENERATION_DIVISOR - RecordArena.HEADER_BYTES
+                || !canAllocateWithinBudget()) {
+            return null;
+        }
+        int sizeBytes = generationBytes / SMALL_GENERATION_DIVISOR;
+        long address = NativeAllocator.allocate(sizeBytes, NativeMemory.CACHE_LINE_BYTES);
+        return addGeneration(new Generation(address, sizeBytes, slotCount / SMALL_GENERATION_DIVISOR));
+    }
+
+    private Generation addGeneration(Generation generation) {
         generations.add(generation);
         allocatedBytes += generation.getMemoryBytes();
         return generation;

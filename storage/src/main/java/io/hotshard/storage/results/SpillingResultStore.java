@@ -77,7 +77,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 evictedResults,
                 () -> sealedGenerations.stream().map(SealedGeneration::file),
                 this::releaseExcessMemory);
-        this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::handleSpillEnd);
+        this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::releaseExcessMemory);
     }
 
     @Override
@@ -204,7 +204,12 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         for (int index = mutableGenerations.size() - 1; index >= 0; index--) {
             Generation generation = mutableGenerations.get(index);
             generation.commitThrough(logIndex);
-            if (generation.getCommittedBytes() == generation.getUsedBytes() && !isOpen(generation)) {
+            if (isOpen(generation)) {
+                if (generation.isHalfFull()) {
+                    // Any earlier, the mapping would coincide with a spill or with the start of a sale.
+                    allocator.prepareSpareGeneration();
+                }
+            } else if (generation.getCommittedBytes() == generation.getUsedBytes()) {
                 mutableGenerations.remove(index);
             }
         }
@@ -371,12 +376,18 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             otherMaxTimestampMs = Math.max(otherMaxTimestampMs, timestampMs);
         }
         Generation generation = openGenerations[lane];
-        return generation != null && generation.hasCapacity(resultLength) ? generation : replaceOpenGeneration(lane);
+        return generation != null && generation.hasCapacity(resultLength) ? generation : replaceOpenGeneration(lane, resultLength);
     }
 
-    private Generation replaceOpenGeneration(int lane) {
+    private Generation replaceOpenGeneration(int lane, int resultLength) {
         Generation fullGeneration = openGenerations[lane];
-        Generation generation = obtainEmptyGeneration();
+        // The first IDs after an idle period look like future ones, on all of a node's replicas at once.
+        Generation generation = fullGeneration == null && lane != LaneSelector.PRESENT_LANE
+                ? allocator.tryAllocateSmallGeneration(resultLength)
+                : null;
+        if (generation == null) {
+            generation = obtainEmptyGeneration();
+        }
         openGenerations[lane] = generation;
         mutableGenerations.add(generation);
         if (fullGeneration != null) {
@@ -384,7 +395,6 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         } else {
             // A shard's replicas store the same results, and would otherwise all spill at the same times.
             generation.reduceCapacity(hashSeed);
-            allocator.prepareSpareGeneration();
         }
         return generation;
     }
@@ -416,12 +426,6 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             allocator.discardGeneration(generation);
         }
         return allocator.allocateGeneration(0);
-    }
-
-    /** Mapping the next generation during the spill would occupy both cores of a small machine. */
-    private void handleSpillEnd() {
-        releaseExcessMemory();
-        allocator.prepareSpareGeneration();
     }
 
     private void releaseExcessMemory() {

@@ -38,6 +38,8 @@ final class BlockAllocator implements AutoCloseable {
 
     private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
     private static final long MAX_CHUNK_BYTES = 16L * 1024 * 1024;
+    /** Beyond one huge page, a chunk is at most this part of all. A node's equal shards map their next chunks together. */
+    private static final int TOTAL_TO_CHUNK_RATIO = 8;
 
     // Slabs and large blocks start with the links of a doubly linked list.
     private static final int NEXT_OFFSET = 0;
@@ -72,6 +74,7 @@ final class BlockAllocator implements AutoCloseable {
     /** The slabs that are not empty, and the large blocks. */
     private long residentBytes;
 
+    private long totalChunkBytes;
     private long nextSlab;
     private long chunkEnd;
     private long spareChunk;
@@ -296,7 +299,10 @@ final class BlockAllocator implements AutoCloseable {
         }
         nextSlab = spareChunk;
         chunkEnd = spareChunk + chunkBytes;
-        chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
+        totalChunkBytes += chunkBytes;
+        if (chunkBytes < Prefaulter.HUGE_PAGE_BYTES || 2 * chunkBytes <= totalChunkBytes / TOTAL_TO_CHUNK_RATIO) {
+            chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
+        }
         spareChunk = NULL;
         if (chunkBytes >= Prefaulter.HUGE_PAGE_BYTES) {
             allocateSpareChunk();

@@ -79,6 +79,33 @@ final class SpillingResultStoreTest {
     }
 
     @Test
+    void storesFirstResultsAfterIdlePeriodInSmallGeneration() {
+        try (SpillingResultStore large = new SpillingResultStore(disk, new FileAllocator(disk, 0), 64 << 20, 0)) {
+            List<RequestId> ids = new ArrayList<>();
+            for (int index = 0; index < 20_000; index++) {
+                // Each ID is ahead of the estimated present, so the small generation fills and is replaced.
+                RequestId id = RequestId.create(START_MS + 60_000L * index, random);
+                byte[] result = createResult(id);
+                large.add(PARTITION_HASH, id.highBits(), id.lowBits(), result, 0, result.length);
+                large.closeBatch(++logIndex);
+                large.commitThrough(logIndex);
+                ids.add(id);
+                if (index == 1_000) {
+                    assertEquals(GenerationAllocator.MAX_GENERATION_BYTES / 16 * 17, large.getMemoryBytes());
+                }
+            }
+            disk.runUntilIdle();
+
+            for (RequestId id : ids) {
+                ByteWriter output = new ByteWriter();
+                long keyHash = large.hashKey(PARTITION_HASH, id.highBits(), id.lowBits());
+                assertEquals(Lookup.FOUND, large.find(keyHash, PARTITION_HASH, id.highBits(), id.lowBits(), output));
+                assertArrayEquals(createResult(id), output.toByteArray());
+            }
+        }
+    }
+
+    @Test
     void findsEveryResultWithinBudgetAndCompactly() {
         List<RequestId> ids = addCommittedResults(100_000);
 
