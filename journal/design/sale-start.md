@@ -40,6 +40,26 @@ From 32 shards on, a sale's leader now probes each owner once, 100 a second (`Hi
 
 With 32 simulated nodes, the first 200 purchases took 10 ms instead of 15, and later ones 8.
 
+## A second real run
+
+be72cad2 had the lineage in its warm-up, but none of the changes above. It ran on 14 ordinary servers with 24 replicas each, and 14 reserved ones. Its leader had no
+backlog, at 0.75 busy cores. The paid p99 was 250 and 179 ms in the first two seconds, and about 103 afterwards. A second crowd, after a pause of 25 s, began with 138 and 117.
+
+| Finding | Evidence | Remedy |
+|---|---|---|
+| The ordinary servers were the slow part of the first second | The background p99 was 332 ms, and that of rejections, which need no owner, only 80 | The next row |
+| Each of their replicas mapped 8 MiB in that second | The prefaulter had as many samples as the event loop, and 197 MiB were allocated. Fresh guest memory costs 4 ms per MiB. | The next table |
+| The leader discarded `runSlice`, `runRound` and the follower's deferral | They have branches for a full batch, which the warm-up never had. That is inferred: the log had no traps. | Three bursts with slow disks |
+
+The profile does not say who asked for the memory, so both candidates changed.
+
+| Allocation | Before | Now |
+|---|---|---|
+| The first IDs after an idle period are ahead of the estimated present, and open a second generation of results | 4 MiB, and the next spare at once | 256 KiB. A spare is mapped when an open generation is half full. |
+| Equal shards reach the end of their row chunks together | The chunks doubled, so 4 MiB of rows mapped 8 more | 2 MiB, or an eighth of all chunks |
+
+Locally, with three replicas of 48 shards and a quarter of the rate, the leader then spent 33 ms in C2 during the first second. It discarded four small methods, and no other node more than two.
+
 ## Wrong guesses
 
 - **Steal comes from halting, so a spinning core would avoid it.** Steal was 1% during the warm-up, at 1.9 busy cores, and 30% at 0.4 cores later. But it

@@ -50,4 +50,4 @@ spills on a saturated node, and that was not tested.
 ## Changes that were not timed by themselves
 - A shard's replicas spilled within 13 ms of each other. Each now ends its first generation at a random 50 to 100%.
 - Writing the commit index with the next entry (72668c47) saved an fsync, but broke the witness tests, and ebbb36f3 reverted it.
-- A spill and the next generation's prefault started together, and took both cores. The prefault now follows the spill, as in the later runs above.
+- A spill and the next generation's prefault started together, and took both cores. The later runs above had them in sequence. The product now maps it when the open generation is half full.

@@ -376,7 +376,9 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             otherMaxTimestampMs = Math.max(otherMaxTimestampMs, timestampMs);
         }
         Generation generation = openGenerations[lane];
-        return generation != null && generation.hasCapacity(resultLength) ? generation : replaceOpenGeneration(lane, resultLength);
+        return generation != null && generation.hasCapacity(resultLength)
+                ? generation
+                : replaceOpenGeneration(lane, resultLength);
     }
 
     private Generation replaceOpenGeneration(int lane, int resultLength) {
