@@ -21,45 +21,50 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Checks a finished run: its answers against each other, against retries, and against the exported tables. */
+/** Checks a finished run, or one scope of it: the answers against each other, and against the exported tables. */
 public final class Audit {
     /** Holds expire within 200 ms of their time; the rest allows for the difference between wall clocks. */
     private static final Duration EXPIRY_WAIT = Duration.ofMillis(500);
 
     private final Dataset dataset;
+    private final AuditScope scope;
     private final History history;
     private final Violations violations;
     private final Ledger ledger;
     private final StateAudit state;
 
     /** Checks the answers against each other, which needs no cluster. */
-    public Audit(Dataset dataset, History history, Violations violations) {
+    public Audit(Dataset dataset, AuditScope scope, History history, Violations violations) {
         this.dataset = dataset;
+        this.scope = scope;
         this.history = history;
         this.violations = violations;
-        ledger = new Ledger(dataset, history, violations);
-        auditSeats();
+        ledger = new Ledger(dataset, scope, history, violations);
+        ledger.streamEventIndexes()
+                .parallel()
+                .forEach(index -> new SeatAudit(ledger, index).auditCalls(ledger.getCallIndexes(index)));
         state = new StateAudit(ledger, new WalletAudit(ledger).auditWallets());
     }
 
-    /** Retries come first, so that the exports also show that they changed nothing. */
+    /** Checks the tables, after the {@link RetryAudit} of every generator's calls. Returns what it has checked. */
     public AuditCounts auditCluster(HotshardClient client, long startWallMs) throws InterruptedException {
-        TicketingCalls calls = new TicketingCalls(dataset, startWallMs, violations);
-        long retryCount = retryCalls(client, calls);
-        endRemainingHolds(client, calls, System.currentTimeMillis() - startWallMs);
+        endRemainingHolds(
+                client, new TicketingCalls(dataset, startWallMs, violations), System.currentTimeMillis() - startWallMs);
         HistorySize historySize = dataset.getWorkload().history();
-        auditTables(historySize.isEnabled() ? selectRunPartitions(client) : client::exportTable);
-        if (historySize.isEnabled()) {
+        auditTables(historySize.isEnabled() || !scope.isWhole() ? selectRunPartitions(client) : client::exportTable);
+        if (historySize.isEnabled() && scope.auditorIndex() == 0) {
             new HistoryAudit(client, historySize.createSales(), violations).auditSample();
         }
         return new AuditCounts(
-                history.streamCallIndexes().count(),
+                0,
                 state.getOrderCount(),
-                dataset.getFanCount(),
-                retryCount,
-                IntStream.range(0, dataset.getHotEventCount())
-                        .mapToLong(state::getSoldSeatCount)
-                        .sum());
+                ledger.streamFanIndexes().count(),
+                0,
+                streamHotEventIndexes().mapToLong(state::getSoldSeatCount).sum());
+    }
+
+    private IntStream streamHotEventIndexes() {
+        return IntStream.range(0, dataset.getHotEventCount()).filter(scope::includesEvent);
     }
 
     private TableSource selectRunPartitions(HotshardClient client) {
@@ -67,61 +72,23 @@ public final class Audit {
             @Override
             public <R extends Record> void exportTable(Table<R> table, Consumer<? super R> consumer) {
                 LongStream partitionIds = table.getPartitionKind().equals(Tables.FAN)
-                        ? IntStream.range(0, dataset.getFanCount()).mapToLong(dataset::getFanId)
-                        : IntStream.range(0, dataset.getEventCount()).mapToLong(dataset::getEventId);
+                        ? ledger.streamFanIndexes().mapToLong(dataset::getFanId)
+                        : ledger.streamEventIndexes().mapToLong(dataset::getEventId);
                 client.exportPartitions(table, partitionIds, consumer);
             }
         };
     }
 
-    private void auditSeats() {
-        CallGroups callsByEvent = new CallGroups(history, dataset.getEventCount(), (call, keys) -> {
-            if (call.eventIndex != CallRecord.NONE) {
-                keys.accept(call.eventIndex);
-            }
-        });
-        IntStream.range(0, dataset.getEventCount())
-                .parallel()
-                .forEach(index -> new SeatAudit(ledger, index).auditCalls(callsByEvent.getCallIndexes(index)));
-    }
-
     void auditTables(TableSource tables) {
         state.auditTables(tables);
-        for (int index = 0; dataset.getWorkload().expectSellOut() && index < dataset.getHotEventCount(); index++) {
-            if (state.getSoldSeatCount(index) != dataset.getSeatCount(index)) {
+        for (int index : streamHotEventIndexes().toArray()) {
+            if (dataset.getWorkload().expectSellOut() && state.getSoldSeatCount(index) != dataset.getSeatCount(index)) {
                 violations.addViolation(
                         Kind.NOT_SOLD_OUT,
                         "eventId=" + dataset.getEventId(index) + " sold " + state.getSoldSeatCount(index) + " of "
                                 + dataset.getSeatCount(index) + " seats");
             }
         }
-    }
-
-    void compareRetry(CallRecord original, CallRecord retry) {
-        if (!retry.hasSameResult(original)) {
-            violations.addViolation(
-                    Kind.CHANGED_RETRY_RESULT, "a retry of " + ledger.describeCall(original) + " returned " + retry);
-        }
-    }
-
-    /** Retries an evenly spaced sample of the writes, and returns its size. */
-    private long retryCalls(HotshardClient client, TicketingCalls calls) {
-        int[] writeIndexes = history.streamCallIndexes()
-                .filter(index -> history.getCall(index).operation.isWrite())
-                .toArray();
-        int sampleSize = Math.min(writeIndexes.length, dataset.getWorkload().retrySampleSize());
-        CallPipeline pipeline = new CallPipeline(client);
-        for (long index = 0; index < sampleSize; index++) {
-            CallRecord original = history.getCall(writeIndexes[(int) (index * writeIndexes.length / sampleSize)]);
-            CallRecord retry = original.createRetry();
-            Consumer<Result<?>> handler = result -> {
-                calls.recordResult(retry, result);
-                compareRetry(original, retry);
-            };
-            pipeline.submitCall(callback -> calls.submitCall(client::submitCall, retry, callback), handler);
-        }
-        pipeline.waitUntilDrained();
-        return sampleSize;
     }
 
     /** The exports are not one snapshot, so no hold may expire during them. Expired holds must vanish unaided. */
@@ -133,6 +100,7 @@ public final class Audit {
             CallRecord hold = history.getCall(index);
             if (hold.operation == Operation.HOLD_SEATS
                     && hold.isOk()
+                    && scope.includesEvent(hold.eventIndex)
                     && !ledger.hasEnded(index)
                     && hold.expiresAtMs > nowMs) {
                 CallRecord release = createRelease(hold, RequestId.create(System.currentTimeMillis(), random));

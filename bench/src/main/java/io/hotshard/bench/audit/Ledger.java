@@ -10,6 +10,7 @@ import io.hotshard.bench.history.Violations.Kind;
 import io.hotshard.bench.workload.Dataset;
 import io.hotshard.bench.workload.Operation;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,10 @@ final class Ledger {
     static final long MAX_EXPIRY_DELAY_US = 10_000_000;
 
     final Dataset dataset;
+    final AuditScope scope;
     final History history;
     final Violations violations;
+    private final CallGroups callsByEvent;
     private final Long2LongHashMap[] ordersByEvent;
     private final Long2LongHashMap[] holdsByEvent;
     /** For an order, its refund; for a hold, its release or checkout. */
@@ -36,8 +39,9 @@ final class Ledger {
 
     private final int[] ownerIndexes;
 
-    Ledger(Dataset dataset, History history, Violations violations) {
+    Ledger(Dataset dataset, AuditScope scope, History history, Violations violations) {
         this.dataset = dataset;
+        this.scope = scope;
         this.history = history;
         this.violations = violations;
         ordersByEvent = createMaps(dataset.getEventCount());
@@ -45,9 +49,25 @@ final class Ledger {
         endCallIndexes = new int[history.getIndexLimit()];
         ownerIndexes = new int[history.getIndexLimit()];
         Arrays.fill(endCallIndexes, NONE);
-        history.streamCallIndexes().forEach(this::registerCreation);
-        history.streamCallIndexes().forEach(this::applyToSubject);
-        history.streamCallIndexes().parallel().mapToObj(history::getCall).forEach(this::checkRejection);
+        callsByEvent = new CallGroups(history, dataset.getEventCount(), (call, keys) -> {
+            if (call.eventIndex != NONE) {
+                keys.accept(call.eventIndex);
+            }
+        });
+        IntStream.range(0, dataset.getEventCount()).parallel().forEach(this::addEventCalls);
+    }
+
+    /** Returns the events in scope. The ledger also has the other events' orders of the fans in scope. */
+    IntStream streamEventIndexes() {
+        return IntStream.range(0, dataset.getEventCount()).filter(scope::includesEvent);
+    }
+
+    IntStream streamFanIndexes() {
+        return IntStream.range(0, dataset.getFanCount()).filter(scope::includesFan);
+    }
+
+    int[] getCallIndexes(int eventIndex) {
+        return callsByEvent.getCallIndexes(eventIndex);
     }
 
     /** Returns the index of the call that created the order, or NONE. */
@@ -90,6 +110,15 @@ final class Ledger {
         return call
                 + (call.eventIndex == NONE ? "" : " on eventId=" + dataset.getEventId(call.eventIndex))
                 + (call.fanIndex == NONE ? "" : " by fanId=" + dataset.getFanId(call.fanIndex));
+    }
+
+    private void addEventCalls(int eventIndex) {
+        int[] callIndexes = getCallIndexes(eventIndex);
+        Arrays.stream(callIndexes).forEach(this::registerCreation);
+        Arrays.stream(callIndexes).forEach(this::applyToSubject);
+        if (scope.includesEvent(eventIndex)) {
+            Arrays.stream(callIndexes).mapToObj(history::getCall).forEach(this::checkRejection);
+        }
     }
 
     private void registerCreation(int callIndex) {
@@ -158,8 +187,11 @@ final class Ledger {
         return hold.expiresAtMs * 1_000L - MAX_CLOCK_SKEW_US;
     }
 
+    /** Only the event's auditor has all the calls that a result can refer to. */
     private void reportResult(CallRecord call, String problem) {
-        violations.addViolation(Kind.WRONG_RESULT, describeCall(call) + " " + problem);
+        if (scope.includesEvent(call.eventIndex)) {
+            violations.addViolation(Kind.WRONG_RESULT, describeCall(call) + " " + problem);
+        }
     }
 
     private static Long2LongHashMap[] createMaps(int count) {

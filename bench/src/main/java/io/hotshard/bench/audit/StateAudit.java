@@ -18,7 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.Stream;
 
-/** Compares the exported tables with the state that the acknowledged calls imply. Other runs' rows are skipped. */
+/** Compares the exported tables with the state that the acknowledged calls imply. Rows outside the scope are skipped. */
 final class StateAudit {
     private final Ledger ledger;
     private final Dataset dataset;
@@ -41,8 +41,8 @@ final class StateAudit {
         exportedSeatCounts = new int[dataset.getEventCount()];
         soldSeatsByEvent = new BitSet[dataset.getEventCount()];
         Arrays.setAll(soldSeatsByEvent, _ -> new BitSet());
-        missingWallets.set(0, dataset.getFanCount());
-        missingEvents.set(0, dataset.getEventCount());
+        ledger.streamFanIndexes().forEach(missingWallets::set);
+        ledger.streamEventIndexes().forEach(missingEvents::set);
         ledger.history.streamCallIndexes().forEach(this::expectOrder);
         orderCount = missingOrders.cardinality();
     }
@@ -72,7 +72,7 @@ final class StateAudit {
         missingWallets.stream()
                 .forEach(index ->
                         reportViolation(Kind.WRONG_BALANCE, "fanId=" + dataset.getFanId(index) + " has no wallet"));
-        for (int index = 0; index < dataset.getEventCount(); index++) {
+        for (int index : ledger.streamEventIndexes().toArray()) {
             if (missingEvents.get(index) || exportedSeatCounts[index] != dataset.getSeatCount(index)) {
                 reportViolation(
                         Kind.WRONG_EVENT_TOTALS, "eventId=" + dataset.getEventId(index) + " lacks its row or seats");
@@ -82,10 +82,16 @@ final class StateAudit {
 
     private void expectOrder(int callIndex) {
         CallRecord call = ledger.history.getCall(callIndex);
-        if (call.isOk() && call.operation.createsOrder()) {
+        if (!call.isPaidOrder()) {
+            return;
+        }
+        boolean isLive = !ledger.hasEnded(callIndex);
+        if (isLive && ledger.scope.includesFan(ledger.getOwnerIndex(callIndex))) {
+            missingFanOrders.set(callIndex);
+        }
+        if (ledger.scope.includesEvent(call.eventIndex)) {
             missingOrders.set(callIndex);
-            if (!ledger.hasEnded(callIndex)) {
-                missingFanOrders.set(callIndex);
+            if (isLive) {
                 revenuesCents[call.eventIndex] += call.amountCents;
                 soldSeatsByEvent[call.eventIndex].set(call.firstSeat, call.firstSeat + call.quantity);
             }
@@ -93,7 +99,7 @@ final class StateAudit {
     }
 
     private void checkOrder(Order order) {
-        int eventIndex = dataset.findEventIndex(order.eventId());
+        int eventIndex = findEventInScope(order.eventId());
         if (eventIndex == FOREIGN) {
             return;
         }
@@ -116,7 +122,7 @@ final class StateAudit {
     private void checkFanOrder(FanOrder entry) {
         int fanIndex = dataset.findFanIndex(entry.fanId());
         int eventIndex = dataset.findEventIndex(entry.eventId());
-        if (fanIndex == FOREIGN && eventIndex == FOREIGN) {
+        if (fanIndex == FOREIGN ? findEventInScope(entry.eventId()) == FOREIGN : !ledger.scope.includesFan(fanIndex)) {
             return;
         }
         int callIndex = eventIndex == FOREIGN ? NONE : ledger.findOrder(eventIndex, entry.orderId());
@@ -132,7 +138,7 @@ final class StateAudit {
 
     private void checkWallet(Wallet wallet) {
         int fanIndex = dataset.findFanIndex(wallet.fanId());
-        if (fanIndex != FOREIGN) {
+        if (fanIndex != FOREIGN && ledger.scope.includesFan(fanIndex)) {
             missingWallets.clear(fanIndex);
             if (wallet.balanceCents() != balancesCents[fanIndex]) {
                 reportViolation(Kind.WRONG_BALANCE, wallet + " should have balanceCents=" + balancesCents[fanIndex]);
@@ -141,7 +147,7 @@ final class StateAudit {
     }
 
     private void checkEvent(Event event) {
-        int eventIndex = dataset.findEventIndex(event.eventId());
+        int eventIndex = findEventInScope(event.eventId());
         if (eventIndex != FOREIGN) {
             missingEvents.clear(eventIndex);
             int soldCount = getSoldSeatCount(eventIndex);
@@ -158,7 +164,7 @@ final class StateAudit {
     }
 
     private void checkSeatBlock(SeatBlock block) {
-        int eventIndex = dataset.findEventIndex(block.eventId());
+        int eventIndex = findEventInScope(block.eventId());
         if (eventIndex == FOREIGN) {
             return;
         }
@@ -176,9 +182,14 @@ final class StateAudit {
     }
 
     private void checkHold(Hold hold) {
-        if (dataset.findEventIndex(hold.eventId()) != FOREIGN) {
+        if (findEventInScope(hold.eventId()) != FOREIGN) {
             reportViolation(Kind.REMAINING_HOLD, hold + " has ended or expired, or was never acknowledged");
         }
+    }
+
+    private int findEventInScope(long eventId) {
+        int eventIndex = dataset.findEventIndex(eventId);
+        return eventIndex != FOREIGN && ledger.scope.includesEvent(eventIndex) ? eventIndex : FOREIGN;
     }
 
     private static boolean matchesSeatsAndTotal(CallRecord call, int[] seats, long totalCents) {

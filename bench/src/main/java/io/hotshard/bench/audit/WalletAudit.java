@@ -10,7 +10,6 @@ import io.hotshard.bench.workload.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /** Computes each wallet's final balance, and checks every answer that depends on a balance or an order list. */
 final class WalletAudit {
@@ -21,15 +20,21 @@ final class WalletAudit {
     WalletAudit(Ledger ledger) {
         this.ledger = ledger;
         this.dataset = ledger.dataset;
-        callsByFan = new CallGroups(ledger.history, dataset.getFanCount(), this::visitFans);
+        callsByFan = new CallGroups(
+                ledger.history,
+                dataset.getFanCount(),
+                (call, keys) -> visitFans(call, fanIndex -> {
+                    if (ledger.scope.includesFan(fanIndex)) {
+                        keys.accept(fanIndex);
+                    }
+                }));
     }
 
-    /** Returns the expected final balances by fan index. */
+    /** Returns the expected final balances by fan index. Only those of the fans in scope are valid. */
     long[] auditWallets() {
-        return IntStream.range(0, dataset.getFanCount())
-                .parallel()
-                .mapToLong(this::auditWallet)
-                .toArray();
+        long[] balancesCents = new long[dataset.getFanCount()];
+        ledger.streamFanIndexes().parallel().forEach(index -> balancesCents[index] = auditWallet(index));
+        return balancesCents;
     }
 
     private long auditWallet(int fanIndex) {

@@ -182,7 +182,10 @@ public final class BenchCommand implements Subcommand {
     private @Nullable Report executeStep(Step selectedStep, StateDirectory state)
             throws IOException, InterruptedException {
         if (selectedStep == Step.LOAD) {
-            RunPlan plan = workloadOptions.createPlan(workloadOptions.createWorkload(workloadName));
+            // The generators end with the run step, so they return their calls.
+            RunPlan plan = workloadOptions.createPlan(WorkloadFile.copyOf(workloadOptions.createWorkload(workloadName))
+                    .setValue("distributedAudit", false)
+                    .parseWorkload());
             if (plan.workload().search().maxStepCount() > 1) {
                 throw new IllegalArgumentException("--step needs --rate, since a search repeats all the steps");
             }

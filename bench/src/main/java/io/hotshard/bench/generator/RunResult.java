@@ -4,10 +4,14 @@ import io.hotshard.bench.history.History;
 import io.hotshard.bench.history.Violations;
 import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Measurements;
+import io.hotshard.bench.measurement.Report;
+import io.hotshard.bench.measurement.ReportBuilder;
+import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.Workload;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 
 /** All that one or more generators observed: the input of the audit and the report. */
 public final class RunResult implements AutoCloseable {
@@ -25,6 +29,19 @@ public final class RunResult implements AutoCloseable {
 
     public RunResult(Workload workload) {
         measurements = new Measurements(workload.getDurationSeconds());
+    }
+
+    public Report buildReport(
+            RunPlan plan, List<String> auditViolations, Report.AuditCounts counts, int nodeCount, int shardCount) {
+        Report.Environment environment = new Report.Environment(
+                nodeCount,
+                shardCount,
+                generatorCount,
+                threadCount,
+                Runtime.getRuntime().availableProcessors(),
+                System.getProperty("os.name") + " " + System.getProperty("os.arch"),
+                Runtime.version().toString());
+        return new ReportBuilder(plan, measurements, faultPeriod).buildReport(auditViolations, counts, environment);
     }
 
     public void writeTo(DataOutput output) throws IOException {

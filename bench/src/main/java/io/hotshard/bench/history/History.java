@@ -42,13 +42,22 @@ public final class History implements AutoCloseable {
     }
 
     public void appendCall(CallRecord call) {
-        Chunk chunk = chunks.isEmpty() || chunks.getLast().callCount == CHUNK_CALLS ? addChunk() : chunks.getLast();
+        Chunk chunk = needsChunk() ? addChunk() : chunks.getLast();
         call.writeTo(chunk.memory, (long) chunk.callCount++ * CallRecord.BYTES);
     }
 
     public CallRecord getCall(int callIndex) {
         long offset = (long) (callIndex % CHUNK_CALLS) * CallRecord.BYTES;
         return CallRecord.readFrom(chunks.get(callIndex / CHUNK_CALLS).memory, offset);
+    }
+
+    /** Returns whether the next call starts a chunk of memory. */
+    public boolean needsChunk() {
+        return chunks.isEmpty() || chunks.getLast().callCount == CHUNK_CALLS;
+    }
+
+    public long getCallCount() {
+        return chunks.stream().mapToLong(chunk -> chunk.callCount).sum();
     }
 
     /** Returns a bound above every call index. */
@@ -75,6 +84,13 @@ public final class History implements AutoCloseable {
             output.writeInt(chunk.callCount);
             output.write(chunk.memory.toArray(JAVA_BYTE), 0, chunk.callCount * CallRecord.BYTES);
         }
+    }
+
+    /** Writes the calls as {@link #writeTo} does, and removes them. Their memory serves later calls. */
+    public void drainTo(DataOutput output) throws IOException {
+        writeTo(output);
+        chunks.forEach(chunk -> reservedMemory.add(chunk.memory));
+        chunks.clear();
     }
 
     /** Appends the calls that {@link #writeTo} wrote. */

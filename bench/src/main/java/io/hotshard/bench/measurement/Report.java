@@ -85,7 +85,18 @@ public record Report(
             long transactionsPerSecond, double writeSuccessFraction, double refusedFraction, LatencyMs latencyMs) {}
 
     public record AuditCounts(
-            long callCount, long orderCount, long walletCount, long retryCount, long hotSoldSeatCount) {}
+            long callCount, long orderCount, long walletCount, long retryCount, long hotSoldSeatCount) {
+        public static final AuditCounts NONE = new AuditCounts(0, 0, 0, 0, 0);
+
+        public AuditCounts addCounts(AuditCounts other) {
+            return new AuditCounts(
+                    callCount + other.callCount,
+                    orderCount + other.orderCount,
+                    walletCount + other.walletCount,
+                    retryCount + other.retryCount,
+                    hotSoldSeatCount + other.hotSoldSeatCount);
+        }
+    }
 
     /** paidOrderGapMs is -1 if no order was paid after the fault. The wallet shards' gaps cover the rest of the run. The groups need a paused wallet shard. */
     @JsonInclude(JsonInclude.Include.NON_NULL)

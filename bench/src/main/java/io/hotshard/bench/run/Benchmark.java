@@ -1,13 +1,15 @@
 package io.hotshard.bench.run;
 
 import io.hotshard.bench.audit.Audit;
+import io.hotshard.bench.audit.AuditScope;
+import io.hotshard.bench.audit.RetryAudit;
 import io.hotshard.bench.generator.Generator;
 import io.hotshard.bench.generator.GeneratorShare;
 import io.hotshard.bench.generator.LocalGenerator;
 import io.hotshard.bench.generator.RunClock;
 import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.history.TicketingCalls;
 import io.hotshard.bench.measurement.Report;
-import io.hotshard.bench.measurement.ReportBuilder;
 import io.hotshard.bench.measurement.Tally;
 import io.hotshard.bench.measurement.Window;
 import io.hotshard.bench.workload.Dataset;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The three steps of a benchmark against one cluster: load, run and audit. */
 public final class Benchmark {
-    private static final ClientOptions BULK_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
+    static final ClientOptions BULK_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
     private static final long START_DELAY_MS = 300;
     /** As operations.md advises, clients connect some seconds before a sale. Hundreds of handshakes occupy a server. */
     private static final long REMOTE_START_DELAY_MS = 3_000;
@@ -122,35 +124,48 @@ public final class Benchmark {
         }
     }
 
-    public Report auditRun(RunPlan plan, RunResult result) throws InterruptedException {
+    public Report auditRun(RunPlan plan, RunResult result) throws IOException, InterruptedException {
         log.println("Auditing");
-        return finishAudit(plan, result, auditAnswers(plan, result));
+        Report.AuditCounts counts = coordinator != null && plan.workload().distributedAudit()
+                ? auditOnGenerators(result)
+                : auditTables(plan, result, auditAnswers(plan, result));
+        try (HotshardClient client = HotshardClient.connect(cluster, BULK_OPTIONS)) {
+            Directory directory = client.getDirectory();
+            return result.buildReport(
+                    plan,
+                    result.violations.describeViolations(),
+                    counts,
+                    directory.getNodeCount(),
+                    directory.getShardCount());
+        }
+    }
+
+    /** Makes the whole audit of the latest run, whose workload has distributedAudit. */
+    public Report.AuditCounts auditOnGenerators(RunResult result) throws IOException {
+        long startNs = System.nanoTime();
+        Report.AuditCounts counts = Objects.requireNonNull(coordinator).auditRun(result.violations);
+        logDuration("The generators audited the run", startNs);
+        return counts;
     }
 
     /** Makes the part of the audit that needs no cluster. */
     public Audit auditAnswers(RunPlan plan, RunResult result) {
         long startNs = System.nanoTime();
-        Audit audit = new Audit(new Dataset(plan), result.history, result.violations);
+        Dataset dataset = new Dataset(plan);
+        Audit audit = new Audit(dataset, AuditScope.createWholeScope(dataset), result.history, result.violations);
         logDuration("Audited the answers", startNs);
         return audit;
     }
 
-    public Report finishAudit(RunPlan plan, RunResult result, Audit audit) throws InterruptedException {
+    public Report.AuditCounts auditTables(RunPlan plan, RunResult result, Audit audit) throws InterruptedException {
         long startNs = System.nanoTime();
         try (HotshardClient client = HotshardClient.connect(cluster, BULK_OPTIONS)) {
-            Report.AuditCounts counts = audit.auditCluster(client, result.startWallMs);
+            TicketingCalls calls = new TicketingCalls(new Dataset(plan), result.startWallMs, result.violations);
+            Report.AuditCounts counts = RetryAudit.retryWrites(
+                            client, calls, result.history, plan.workload().retrySampleSize(), result.violations)
+                    .addCounts(audit.auditCluster(client, result.startWallMs));
             logDuration("Audited the tables", startNs);
-            Directory directory = client.getDirectory();
-            Report.Environment environment = new Report.Environment(
-                    directory.getNodeCount(),
-                    directory.getShardCount(),
-                    result.generatorCount,
-                    result.threadCount,
-                    Runtime.getRuntime().availableProcessors(),
-                    System.getProperty("os.name") + " " + System.getProperty("os.arch"),
-                    Runtime.version().toString());
-            return new ReportBuilder(plan, result.measurements, result.faultPeriod)
-                    .buildReport(result.violations.describeViolations(), counts, environment);
+            return counts;
         }
     }
 

@@ -1,6 +1,8 @@
 package io.hotshard.bench.run;
 
 import io.hotshard.bench.generator.Generator;
+import io.hotshard.bench.history.Violations;
+import io.hotshard.bench.measurement.Report;
 import io.hotshard.bench.workload.RunPlan;
 import java.io.Closeable;
 import java.io.IOException;
@@ -49,6 +51,11 @@ public final class Coordinator implements Closeable {
             generators.add(new RemoteGenerator(connection, plan, generators.size(), connections.size()));
         }
         return generators;
+    }
+
+    /** Has the generators audit the run that they have just finished. */
+    Report.AuditCounts auditRun(Violations violations) throws IOException {
+        return DistributedAudit.coordinateAudit(connections, violations);
     }
 
     /** Tells the generators to exit. */

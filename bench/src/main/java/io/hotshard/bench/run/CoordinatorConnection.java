@@ -21,8 +21,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * The connection between a coordinator and a generator or a scenario's host. It carries plans, times and results, and no
- * commands. Each side proves that it has the cluster's token without sending it.
+ * The connection between a coordinator and a generator or a scenario's host, or between two generators. It carries plans,
+ * times and results, and no commands. Each side proves that it has the cluster's token without sending it.
  */
 public final class CoordinatorConnection implements Closeable {
     public enum Role {
@@ -41,7 +41,7 @@ public final class CoordinatorConnection implements Closeable {
 
     final DataInputStream input;
     final DataOutputStream output;
-    private final Socket socket;
+    final Socket socket;
 
     /** Takes ownership of socket, and authenticates the other side. */
     public CoordinatorConnection(Socket socket, String token, Role role) throws IOException {

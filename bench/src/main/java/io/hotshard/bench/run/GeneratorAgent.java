@@ -4,6 +4,7 @@ import io.hotshard.bench.generator.GeneratorShare;
 import io.hotshard.bench.generator.LocalGenerator;
 import io.hotshard.bench.generator.RunClock;
 import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.history.History;
 import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Tally;
 import io.hotshard.bench.workload.RunPlan;
@@ -57,7 +58,8 @@ public final class GeneratorAgent {
             isWarm = true;
         }
         try (LocalGenerator generator = new LocalGenerator(cluster, plan, share);
-                RunResult result = new RunResult(plan.workload())) {
+                RunResult result = new RunResult(plan.workload());
+                History ownCalls = new History()) {
             connection.sendBoolean(true);
             generator.startRun(receiveClock(connection));
             Thread receiver = Thread.ofPlatform()
@@ -72,9 +74,16 @@ public final class GeneratorAgent {
             }
             generator.collectResult(result);
             total.mergeFrom(result.measurements.mergeWindows());
+            if (plan.workload().distributedAudit()) {
+                ownCalls.transferFrom(result.history);
+            }
             result.writeTo(connection.output);
             connection.output.flush();
             receiver.join();
+            if (plan.workload().distributedAudit()) {
+                new DistributedAudit(cluster, plan, share, result.startWallMs, log)
+                        .serveCoordinator(connection, ownCalls);
+            }
         }
     }
 

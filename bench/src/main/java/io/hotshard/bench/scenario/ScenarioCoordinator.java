@@ -93,7 +93,8 @@ public final class ScenarioCoordinator {
             Benchmark benchmark = new Benchmark(context.cluster(), null, null, 0, context.log());
             Audit audit = benchmark.auditAnswers(run.plan(), result);
             runsEnded.await();
-            Report report = benchmark.finishAudit(run.plan(), result, audit);
+            Report report = result.buildReport(
+                    run.plan(), List.of(), benchmark.auditTables(run.plan(), result, audit), 0, 0); // TEMPORARY
             Json.MAPPER.writeValue(
                     context.outputDirectory().resolve(name + "-report.json").toFile(), report);
             return report.violations();

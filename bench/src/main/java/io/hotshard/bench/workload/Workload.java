@@ -20,6 +20,7 @@ public record Workload(
         boolean expectSellOut,
         boolean allowRefusals,
         double maxRefusedFraction,
+        boolean distributedAudit,
         int retrySampleSize,
         int recordedReadInterval,
         int warmUpSeconds,

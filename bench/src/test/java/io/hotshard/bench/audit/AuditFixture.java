@@ -1,5 +1,7 @@
 package io.hotshard.bench.audit;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.hotshard.api.Table;
 import io.hotshard.bench.history.CallRecord;
 import io.hotshard.bench.history.History;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A correct run on an event with one row of four seats, in which a test plants a defect. A fan's ID is its index.
@@ -34,6 +37,8 @@ final class AuditFixture implements TableSource {
     static final long EVENT_ID = 42;
     static final int PRICE = 1_750;
     static final int BALANCE = 4_000;
+    /** With this many, the event and each fan have their own auditor. */
+    static final int MAX_AUDITOR_COUNT = 32;
 
     final WorkloadFile workload = WorkloadFile.readWorkload("sales")
             .setValue("fans.count", 4)
@@ -99,18 +104,46 @@ final class AuditFixture implements TableSource {
         rows.addAll(List.of(newRows));
     }
 
+    /** Also requires that several auditors together find exactly the violations that a single one finds. */
     List<Violations.Kind> runAudit() {
-        return runAudit(audit -> audit.auditTables(this));
+        Violations expected = runAuditors(1);
+        for (int auditorCount : new int[] {2, 3, MAX_AUDITOR_COUNT}) {
+            assertEquals(
+                    countViolations(expected),
+                    countViolations(runAuditors(auditorCount)),
+                    "auditorCount=" + auditorCount);
+        }
+        return expected.getKinds();
     }
 
-    List<Violations.Kind> runAudit(Consumer<Audit> action) {
+    Dataset createDataset() {
+        return new Dataset(new RunPlan(workload.parseWorkload(), 0, 0, EVENT_ID));
+    }
+
+    private Violations runAuditors(int auditorCount) {
         Violations violations = new Violations();
+        Dataset dataset = createDataset();
+        AuditAssignment assignment = new AuditAssignment(dataset, auditorCount);
         try (History history = new History()) {
             calls.forEach(history::appendCall);
-            Dataset dataset = new Dataset(new RunPlan(workload.parseWorkload(), 0, 0, EVENT_ID));
-            action.accept(new Audit(dataset, history, violations));
+            CallRouter router = new CallRouter(assignment, history);
+            IntStream.range(0, auditorCount).forEach(index -> {
+                try (History share = new History()) {
+                    calls.stream()
+                            .filter(call -> router.selectAuditors(call).get(index))
+                            .forEach(share::appendCall);
+                    new Audit(dataset, new AuditScope(assignment, index), share, violations).auditTables(this);
+                }
+            });
         }
-        return violations.getKinds();
+        return violations;
+    }
+
+    /** Returns each kind with its count, but without its example. */
+    private static List<String> countViolations(Violations violations) {
+        return violations.describeViolations().stream()
+                .map(text -> text.substring(0, text.indexOf(':')))
+                .toList();
     }
 
     @Override

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.bench.history.CallRecord;
 import io.hotshard.bench.history.Status;
+import io.hotshard.bench.history.Violations;
 import io.hotshard.bench.history.Violations.Kind;
 import io.hotshard.bench.workload.Operation;
 import io.hotshard.ticketing.Event;
@@ -17,6 +18,7 @@ import io.hotshard.ticketing.Order;
 import io.hotshard.ticketing.SeatBlock;
 import io.hotshard.ticketing.Wallet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,11 +144,37 @@ class AuditTest {
     @Test
     void detectsRetryWithAnotherResult() {
         CallRecord retry = new AuditFixture().firstPurchase;
-        assertEquals(List.of(), run.runAudit(audit -> audit.compareRetry(run.firstPurchase, retry)));
+
+        Violations violations = new Violations();
+        RetryAudit.compareRetry(run.firstPurchase, retry, violations);
+        assertEquals(List.of(), violations.getKinds());
         retry.resultValue++;
-        assertEquals(
-                List.of(Kind.CHANGED_RETRY_RESULT),
-                run.runAudit(audit -> audit.compareRetry(run.firstPurchase, retry)));
+        RetryAudit.compareRetry(run.firstPurchase, retry, violations);
+        assertEquals(List.of(Kind.CHANGED_RETRY_RESULT), violations.getKinds());
+    }
+
+    @Test
+    void fixtureSeparatesAuditorsOfEventAndEachFan() {
+        AuditAssignment assignment = new AuditAssignment(run.createDataset(), AuditFixture.MAX_AUDITOR_COUNT);
+        IntStream auditorIndexes = IntStream.concat(
+                IntStream.of(assignment.getEventAuditorIndex(0)),
+                IntStream.range(0, 4).map(assignment::getFanAuditorIndex));
+        assertEquals(5, auditorIndexes.distinct().count());
+    }
+
+    @Test
+    void creditsRefundOfTransferredOrderToItsPayer() {
+        run.addRefund(0, 14, 200, 210);
+        run.replaceRow(
+                row -> row instanceof Order order && order.orderId() == 14,
+                new Order(EVENT_ID, 14, 2, 0, new int[] {3}, PRICE, true));
+        run.replaceRow(row -> row instanceof FanOrder entry && entry.orderId() == 14);
+        run.replaceRow(Event.class::isInstance, AuditFixture.createEvent(2, 2 * PRICE));
+        run.replaceRow(SeatBlock.class::isInstance, AuditFixture.createSeatBlock(0b11));
+        assertViolations(Kind.WRONG_BALANCE);
+
+        run.replaceRow(row -> row instanceof Wallet wallet && wallet.fanId() == 2, new Wallet(2, BALANCE, 0));
+        assertViolations();
     }
 
     @ParameterizedTest(name = "seat 2 is refused in {0}..{1}: valid={2}")

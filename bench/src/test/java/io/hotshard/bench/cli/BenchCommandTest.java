@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.measurement.Report;
+import io.hotshard.bench.run.Benchmark;
+import io.hotshard.bench.run.Coordinator;
 import io.hotshard.bench.run.GeneratorAgent;
 import io.hotshard.bench.run.StateDirectory;
 import io.hotshard.bench.workload.Json;
@@ -26,7 +30,9 @@ import io.hotshard.ticketing.OrderRequest;
 import io.hotshard.ticketing.PastSales;
 import io.hotshard.ticketing.PastSalesRequest;
 import io.hotshard.ticketing.Tables;
+import io.hotshard.ticketing.TransferFundsRequest;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,6 +193,48 @@ class BenchCommandTest {
         }
         assertEquals(4_000, (double) attemptCount, 300, "purchase attempts of both generators");
         assertEquals(0, report.at("/audit/hotSoldSeatCount").asInt(), "every order is refunded");
+    }
+
+    @Test
+    void generatorsAuditTourAndFindChargeThatNoneOfThemMade() throws Exception {
+        int generatorCount = 3;
+        ClusterFile clusterFile = cluster.getClusterFile();
+        InetSocketAddress address = new InetSocketAddress("127.0.0.1", LoopbackPorts.findFreeBasePort(1));
+        WorkloadOptions options = new WorkloadOptions();
+        new CommandLine(options).parseArgs((SMALL_RUN + " --duration 2 --dates 6").split(" "));
+        RunPlan plan = options.createPlan(options.createWorkload("tour"));
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (int index = 0; index < generatorCount; index++) {
+                var _ = executor.submit(() -> {
+                    new GeneratorAgent(clusterFile, 1, System.err).serveCoordinator(address);
+                    return null;
+                });
+            }
+            try (Coordinator coordinator = new Coordinator(address, generatorCount, clusterFile.token(), System.err);
+                    HotshardClient client = HotshardClient.connect(clusterFile)) {
+                Benchmark benchmark = new Benchmark(clusterFile, null, coordinator, 0, System.err);
+                benchmark.loadData(plan);
+                try (RunResult result = benchmark.runWorkload(plan)) {
+                    boolean isCharged = client.call(
+                                    Functions.TRANSFER_FUNDS, new TransferFundsRequest(plan.firstId(), 1, 1))
+                            .isOk();
+
+                    Report report = benchmark.auditRun(plan, result);
+
+                    assertTrue(isCharged);
+                    assertEquals(0, result.history.getCallCount(), "the calls at the coordinator");
+                    assertEquals(
+                            1, report.violations().size(), report.violations().toString());
+                    assertTrue(
+                            report.violations().getFirst().startsWith("WRONG_BALANCE (count=1)"),
+                            report.violations().toString());
+                    assertEquals(plan.workload().fans().count(), report.audit().walletCount());
+                    assertTrue(
+                            report.audit().orderCount() >= report.hotEvent().paidOrderCount(),
+                            report.audit().toString());
+                }
+            }
+        }
     }
 
     @Test
