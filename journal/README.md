@@ -28,6 +28,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A zone that loses packets or fails repeatedly](design/degraded-zones.md)
 - [Deploying an application](design/deploy.md)
 - [Waiting for witnesses, and nodes that never return](design/destroyed-nodes.md)
+- [Auditing the tour day on its generators](design/distributed-audit.md)
 - [Early grants](design/early-grants.md)
 - [The executor and its batches](design/engine.md)
 - [Only a command lowers an expiry floor of a1e7bf5d](design/expiry-floor-reset.md)

@@ -83,9 +83,6 @@ public final class BenchCommand implements Subcommand {
             description = "Starts the run at a time such as 2030-01-31T09:00:00Z.")
     private @Nullable Instant startTime;
 
-    @Option(names = "--changes", description = "Also reads the change feed of all tables, and reports its lag.")
-    private boolean readsChanges;
-
     @Option(names = "--step", description = "Executes only one step: load, run or audit. load fixes the workload.")
     private @Nullable Step step;
 
@@ -107,11 +104,6 @@ public final class BenchCommand implements Subcommand {
         }
         if (workloadName.equals(FullOrderBenchmark.WORKLOAD_NAME)) {
             return measureFullOrder();
-        }
-        if (readsChanges
-                && (step != null
-                        || workloadOptions.createWorkload(workloadName).search().maxStepCount() > 1)) {
-            throw new IllegalArgumentException("--changes needs a single run: give --rate, and no --step");
         }
         Report report = step == null || stateDirectory == null
                 ? executeAllSteps()
@@ -156,13 +148,22 @@ public final class BenchCommand implements Subcommand {
         return ExitCode.OK;
     }
 
-    private Report executeAllSteps() throws IOException, InterruptedException {
+    private Workload createWorkload() {
         Workload workload = workloadOptions.createWorkload(workloadName);
+        if (!workload.changeFeedTables().isEmpty()
+                && (step != null || workload.search().maxStepCount() > 1)) {
+            throw new IllegalArgumentException("--changes needs a single run: give --rate, and no --step");
+        }
+        return workload;
+    }
+
+    private Report executeAllSteps() throws IOException, InterruptedException {
+        Workload workload = createWorkload();
         try (Coordinator coordinator = prepareGenerators(workload)) {
             Benchmark benchmark = createBenchmark(coordinator);
-            if (readsChanges) {
+            if (!workload.changeFeedTables().isEmpty()) {
                 try (FeedProbe probe = new FeedProbe(generatorOptions.readClusterFile(), workload)) {
-                    benchmark.setListener(probe);
+                    benchmark.addListener(probe);
                     Report report = benchmark.executeAllSteps(workloadOptions.createPlan(workload));
                     feedLag = probe.finishMeasurement();
                     return report;
@@ -183,7 +184,7 @@ public final class BenchCommand implements Subcommand {
             throws IOException, InterruptedException {
         if (selectedStep == Step.LOAD) {
             // The generators end with the run step, so they return their calls.
-            RunPlan plan = workloadOptions.createPlan(WorkloadFile.copyOf(workloadOptions.createWorkload(workloadName))
+            RunPlan plan = workloadOptions.createPlan(WorkloadFile.copyOf(createWorkload())
                     .setValue("distributedAudit", false)
                     .parseWorkload());
             if (plan.workload().search().maxStepCount() > 1) {

@@ -1,12 +1,15 @@
 package io.hotshard.bench.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.hotshard.api.Table;
 import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.Json;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.Workload;
 import io.hotshard.bench.workload.WorkloadFile;
+import io.hotshard.ticketing.TicketingApplication;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +89,16 @@ final class WorkloadOptions {
     @Option(names = "--dates", paramLabel = "N", description = "The number of hot events, which share --rate.")
     void setHotEventCount(int eventCount) {
         valuesByKey.put("hot.events.count", eventCount);
+    }
+
+    @Option(names = "--changes", description = "Also reads the change feed of all tables, and reports its lag.")
+    void setChangeFeed(boolean readsChanges) {
+        valuesByKey.put(
+                "changeFeedTables",
+                readsChanges
+                        ? new TicketingApplication()
+                                .getTables().stream().map(Table::getName).toList()
+                        : List.of());
     }
 
     @Option(names = "--events", paramLabel = "N", description = "The number of background events.")

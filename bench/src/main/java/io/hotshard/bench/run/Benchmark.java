@@ -27,6 +27,7 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -50,7 +51,7 @@ public final class Benchmark {
     private final int requestedThreadCount;
     private final PrintStream log;
     private @Nullable Instant startTime;
-    private RunListener listener = RunListener.NONE;
+    private final List<RunListener> listeners = new ArrayList<>();
     private boolean isWarm;
 
     /**
@@ -78,8 +79,8 @@ public final class Benchmark {
         startTime = time;
     }
 
-    public void setListener(RunListener runListener) {
-        listener = runListener;
+    public void addListener(RunListener listener) {
+        listeners.add(listener);
     }
 
     public Report executeAllSteps(RunPlan plan) throws IOException, InterruptedException {
@@ -225,7 +226,9 @@ public final class Benchmark {
         for (Generator generator : generators) {
             generator.waitUntilReady();
         }
-        listener.handleReady();
+        for (RunListener listener : listeners) {
+            listener.handleReady();
+        }
         long delayMs = (coordinator == null ? START_DELAY_MS : REMOTE_START_DELAY_MS)
                 + START_DELAY_PER_GENERATOR_MS * generators.size();
         if (startTime != null) {
@@ -239,7 +242,7 @@ public final class Benchmark {
         for (Generator generator : generators) {
             generator.startRun(clock);
         }
-        listener.handleStart(clock);
+        listeners.forEach(listener -> listener.handleStart(clock));
         return clock;
     }
 
@@ -271,7 +274,7 @@ public final class Benchmark {
         if (plan.workload().fault().isEnabled()) {
             Thread.ofPlatform().name("fault-observer").daemon().start(() -> {
                 try {
-                    new ExternalFault(cluster, plan, generators, listener, log).observeFault(clock);
+                    new ExternalFault(cluster, plan, generators, listeners, log).observeFault(clock);
                 } catch (IOException | InterruptedException | RuntimeException exception) {
                     log.println("No fault was observed, so the fault's figures are void: " + exception);
                 }
@@ -299,7 +302,9 @@ public final class Benchmark {
             }
             Window summary = Window.summarizeTally(second, window);
             log.println(summary.formatProgress());
-            listener.handleWindow(summary);
+            for (RunListener listener : listeners) {
+                listener.handleWindow(summary);
+            }
         }
         collectResults(generators, result);
         return result;

@@ -36,17 +36,21 @@ final class ExternalFault {
     private final RunPlan plan;
     private final Fault fault;
     private final List<Generator> generators;
-    private final RunListener listener;
+    private final List<RunListener> listeners;
     private final PrintStream log;
 
     ExternalFault(
-            ClusterFile cluster, RunPlan plan, List<Generator> generators, RunListener listener, PrintStream log) {
+            ClusterFile cluster,
+            RunPlan plan,
+            List<Generator> generators,
+            List<RunListener> listeners,
+            PrintStream log) {
         this.cluster = cluster;
         this.admin = new AdminClient(cluster);
         this.plan = plan;
         this.fault = plan.workload().fault();
         this.generators = generators;
-        this.listener = listener;
+        this.listeners = listeners;
         this.log = log;
     }
 
@@ -78,7 +82,7 @@ final class ExternalFault {
             }
             if (!isQueueReached && queuedCount >= fault.queuedRequestCount()) {
                 isQueueReached = true;
-                listener.handleQueueReached(nodeId);
+                listeners.forEach(listener -> listener.handleQueueReached(nodeId));
                 logEvent("Queue reached: queuedCallCount=" + queuedCount, nodeId, clock, pollUs);
             }
             Thread.sleep(POLL_INTERVAL);

@@ -6,8 +6,6 @@ import java.io.IOException;
 
 /** Observes a run while it sends its load. The methods are called on several threads. */
 public interface RunListener {
-    RunListener NONE = new RunListener() {};
-
     /** The nodes and the generators are ready, and the start time has yet to be chosen. */
     default void handleReady() {}
 

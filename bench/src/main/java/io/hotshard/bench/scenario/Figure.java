@@ -1,6 +1,6 @@
 package io.hotshard.bench.scenario;
 
-/** The figures of a run. Rates and latencies exclude a stall and the 2 s after each fault. */
+/** The figures of a run. Rates and latencies exclude a stall, the 10 s after a zone's fault and the 2 s after any other. */
 public enum Figure {
     ERROR_COUNT,
     MIN_DECISIONS_PER_SECOND,
@@ -31,5 +31,16 @@ public enum Figure {
     OVERLOAD_GOODPUT_RATIO,
     OVERLOAD_MIN_GOODPUT_RATIO,
     OVERLOAD_HIGH_PRIORITY_P99_MS,
-    OVERLOAD_RECOVERY_SECONDS
+    OVERLOAD_RECOVERY_SECONDS,
+    /** This and the next five need several hot events, and describe the worst one. */
+    MAX_EVENT_PAID_P99_MS,
+    /** Over the whole run, like the next three. */
+    MAX_EVENT_REFUSED_FRACTION,
+    /** The sum over all hot events. */
+    FAILED_CHECKOUT_COUNT,
+    MAX_EVENT_GAP_MS,
+    MAX_WALLET_SHARD_GAP_MS,
+    /** From a fault until 5 s in which each event has a paid p99 of at most 250 ms, under 0.1% refusals and no failed checkout. */
+    EVENT_RECOVERY_SECONDS,
+    FEED_LAG_P99_MS
 }

@@ -1,9 +1,12 @@
 package io.hotshard.bench.scenario;
 
 import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.measurement.Report;
 import io.hotshard.bench.measurement.ReportBuilder;
+import io.hotshard.bench.measurement.SalesTable;
 import io.hotshard.bench.run.Benchmark;
 import io.hotshard.bench.run.Coordinator;
+import io.hotshard.bench.workload.Dataset;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
@@ -21,29 +24,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** The coordinator's part of one run of a scenario, from loading its data to computing its figures. */
 final class RunCoordinator {
-    /** A run that awaits its audit. The receiver closes result. */
-    record FinishedRun(RunPlan plan, RunResult result, ScenarioReport.Run report) {}
-
     /** Covers the restart and warm-up of full nodes, or the repair of a lost one. */
     private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(5);
 
     private final ScenarioContext context;
     private final BarrierServer barriers;
+    private final ScenarioOutput output;
     private final AdminClient admin;
     private final int runIndex;
     private final Scenario.Run run;
     private final RunPlan plan;
     private final List<Reference.Summary> references = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
+    private final List<ScenarioReport.Machine> machines = new ArrayList<>();
+    private Map<Figure, Double> feedFigures = Map.of();
 
-    RunCoordinator(ScenarioContext context, BarrierServer barriers, AdminClient admin, int runIndex) {
+    RunCoordinator(
+            ScenarioContext context, BarrierServer barriers, ScenarioOutput output, AdminClient admin, int runIndex) {
         this.context = context;
         this.barriers = barriers;
+        this.output = output;
         this.admin = admin;
         this.runIndex = runIndex;
         run = context.scenario().runs().get(runIndex);
@@ -51,16 +58,37 @@ final class RunCoordinator {
                 context.createWorkload(run), RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE));
     }
 
-    FinishedRun executeRun() throws IOException, InterruptedException {
+    /** Passes the run and its summary to deferredAudit, which closes the run, unless the generators have audited it. */
+    void executeRun(BiConsumer<FinishedRun, ScenarioReport.Run> deferredAudit)
+            throws IOException, InterruptedException {
         loadData();
-        int hotShardId = placeHotEvent();
+        List<Integer> hotShardIds = placeHotEvents();
         ClusterStatus status = waitUntilReady();
-        Layout layout = publishLayout(status, hotShardId);
+        Layout layout = publishLayout(status, hotShardIds);
         runReference(Reference.Order.BEFORE, layout, status);
-        RunResult result = sendTraffic(layout);
+        FinishedRun finishedRun = sendTraffic(layout, status);
+        try {
+            collectMachines(layout, status, finishedRun.result);
+            if (context.hasReference(run)) {
+                waitForRecovery();
+            }
+            barriers.publishFact(Barrier.createFigures(run), true);
+            runReference(Reference.Order.AFTER, layout, status);
+        } finally {
+            ScenarioReport.Run summary = buildSummary(finishedRun.result);
+            finishedRun.saveSummary(summary);
+            if (plan.workload().distributedAudit()) {
+                finishedRun.close();
+            } else {
+                deferredAudit.accept(finishedRun, summary);
+            }
+        }
+    }
+
+    private void collectMachines(Layout layout, ClusterStatus status, RunResult result)
+            throws IOException, InterruptedException {
         long endMs = result.startWallMs + plan.workload().getDurationSeconds() * 1_000L;
         barriers.publishFact(Barrier.createTrafficEnd(run), new Barrier.Period(result.startWallMs, endMs));
-        List<ScenarioReport.Machine> machines = new ArrayList<>();
         barriers.awaitHosts(Barrier.createFigures(run))
                 .forEach((index, figures) -> machines.add(new ScenarioReport.Machine(
                         context.getHostName(index),
@@ -68,12 +96,6 @@ final class RunCoordinator {
                         figures.rejoined(),
                         figures.usage(),
                         context.isServer(index) ? summarizeLedShards(index, status, result) : figures.latenciesMs())));
-        if (context.hasReference(run)) {
-            waitForRecovery();
-        }
-        barriers.publishFact(Barrier.createFigures(run), true);
-        runReference(Reference.Order.AFTER, layout, status);
-        return new FinishedRun(plan, result, buildReport(result, machines));
     }
 
     /** Returns once the hosts have also restarted their nodes, if the workload requires that. */
@@ -88,10 +110,20 @@ final class RunCoordinator {
         barriers.awaitHosts(Barrier.createLayout(run));
     }
 
-    /** Isolates the hot event if the run requires that, and returns its shard ID. Idempotent. */
-    int placeHotEvent() throws IOException {
+    /** Isolates the hot events that are not added later if the run requires that, and returns their shard IDs. Idempotent. */
+    List<Integer> placeHotEvents() throws IOException {
         admin.waitForStatus(RunCoordinator::hasOnlyHealthyShards, HEALTH_TIMEOUT);
-        String partition = "event:" + plan.hotEventId();
+        Dataset dataset = new Dataset(plan);
+        List<Integer> shardIds = new ArrayList<>();
+        for (int index = 0; index < dataset.getHotEventCount(); index++) {
+            if (!dataset.isAdded(index)) {
+                shardIds.add(placeHotEvent("event:" + dataset.getEventId(index)));
+            }
+        }
+        return shardIds;
+    }
+
+    private int placeHotEvent(String partition) throws IOException {
         if (!run.isolate()) {
             return admin.locatePartition(partition).shardId();
         }
@@ -122,10 +154,10 @@ final class RunCoordinator {
         }
     }
 
-    private Layout publishLayout(ClusterStatus status, int hotShardId) throws IOException {
+    private Layout publishLayout(ClusterStatus status, List<Integer> hotShardIds) throws IOException {
         try (HotshardClient client = HotshardClient.connect(context.cluster(), ClientOptions.DEFAULT)) {
             Layout layout = Layout.createLayout(
-                    barriers.listLiveHosts(), status, client.getDirectory(), hotShardId, run.faults());
+                    barriers.listLiveHosts(), status, client.getDirectory(), hotShardIds, run.faults());
             for (Role role : List.of(Role.HOT_LEADER, Role.HOT_FOLLOWER, Role.RELAY)) {
                 context.logEvent(role + ": "
                         + layout.listHosts(role).stream()
@@ -151,7 +183,7 @@ final class RunCoordinator {
         }
     }
 
-    private RunResult sendTraffic(Layout layout) throws IOException, InterruptedException {
+    private FinishedRun sendTraffic(Layout layout, ClusterStatus status) throws IOException, InterruptedException {
         Set<Integer> hostIndexes =
                 barriers.passBarrier(Barrier.createTrafficStart(run), true).keySet();
         barriers.publishFact(Barrier.JOIN, new Barrier.Position(runIndex, true));
@@ -162,28 +194,50 @@ final class RunCoordinator {
         }
         RunSupervisor supervisor = new RunSupervisor(context, barriers, run, layout);
         try (Coordinator generators = new Coordinator(
-                Addresses.parseAddress(context.getGeneratorAddress()),
-                generatorCount,
-                context.cluster().token(),
-                context.log())) {
+                        Addresses.parseAddress(context.getGeneratorAddress()),
+                        generatorCount,
+                        context.cluster().token(),
+                        context.log());
+                ScenarioFeed feed = new ScenarioFeed(context.cluster(), plan.workload(), problems)) {
             Benchmark benchmark = new Benchmark(context.cluster(), null, generators, 0, context.log());
-            benchmark.setListener(supervisor);
-            RunResult result = benchmark.runWorkload(plan);
+            benchmark.addListener(supervisor);
+            benchmark.addListener(feed);
+            FinishedRun finishedRun;
+            try {
+                finishedRun = new FinishedRun(output, run.name(), plan, benchmark.runWorkload(plan), status);
+            } finally {
+                output.saveTimeline(run.name(), supervisor.getTimeline());
+            }
             supervisor.releaseRemainingFaults().forEach(fault -> problems.add(fault + " came after the run"));
             context.logEvent("Collected the results of run=" + run.name());
-            return result;
+            Report report = finishedRun.saveReport(List.of("the audit has not finished"), Report.AuditCounts.NONE);
+            context.log().print(SalesTable.formatSales(report.hotEvents(), report.walletShards()));
+            feedFigures = feed.finishMeasurement();
+            if (plan.workload().distributedAudit()) {
+                finishedRun.saveSummary(buildSummary(finishedRun.result));
+                finishedRun.executeAudit(() -> benchmark.auditOnGenerators(finishedRun.result));
+            }
+            return finishedRun;
         }
     }
 
-    private ScenarioReport.Run buildReport(RunResult result, List<ScenarioReport.Machine> machines) throws IOException {
+    private ScenarioReport.Run buildSummary(RunResult result) {
         ReportBuilder builder = new ReportBuilder(plan, result.measurements, result.faultPeriod);
         Map<Figure, Double> figures = RunFigures.computeFigures(builder, result, run.faults(), references);
+        figures.putAll(feedFigures);
         List<ScenarioReport.TargetResult> targets = run.targets().stream()
                 .map(target -> new ScenarioReport.TargetResult(target, target.evaluateFigures(figures)))
                 .toList();
-        problems.addAll(builder.findInvalidReasons());
+        List<String> allProblems = Stream.concat(problems.stream(), builder.findInvalidReasons().stream())
+                .toList();
         return new ScenarioReport.Run(
-                run.name(), ScenarioReport.AuditState.PENDING, problems, figures, targets, references, machines);
+                run.name(),
+                ScenarioReport.AuditState.PENDING,
+                allProblems,
+                figures,
+                targets,
+                List.copyOf(references),
+                List.copyOf(machines));
     }
 
     private static Map<String, Double> summarizeLedShards(int nodeId, ClusterStatus status, RunResult result) {

@@ -1,7 +1,6 @@
 package io.hotshard.bench.scenario;
 
 import io.hotshard.bench.generator.RunResult;
-import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Report;
 import io.hotshard.bench.measurement.ReportBuilder;
 import io.hotshard.bench.measurement.Tally;
@@ -10,14 +9,13 @@ import io.hotshard.bench.measurement.Window;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the figures of a run. One that was not measured is absent, and a recovery that never came is infinite. */
 final class RunFigures {
-    private static final int RECOVERY_SECONDS = (int) (FaultPeriod.RECOVERY_US / 1_000_000);
-
     private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
     private final ReportBuilder report;
     private final List<Window> timeline;
@@ -30,21 +28,24 @@ final class RunFigures {
     static Map<Figure, Double> computeFigures(
             ReportBuilder report, RunResult result, List<ScheduledFault> faults, List<Reference.Summary> references) {
         RunFigures run = new RunFigures(report);
-        run.addSteadyFigures(result, faults);
+        IntPredicate isSteadySecond = second -> !result.faultPeriod.overlapsSecond(second)
+                && faults.stream().noneMatch(fault -> fault.isInRecovery(second));
+        run.addSteadyFigures(result, isSteadySecond);
+        run.figures.putAll(
+                new EventFigures(report, result.measurements.getSalesByEvent()).computeFigures(faults, isSteadySecond));
         run.addRatios(references);
         run.addFaultFigures(faults);
         run.addOverloadFigures();
         return run.figures;
     }
 
-    private void addSteadyFigures(RunResult result, List<ScheduledFault> faults) {
+    private void addSteadyFigures(RunResult result, IntPredicate isSteadySecond) {
         figures.put(
                 Figure.ERROR_COUNT,
                 timeline.stream().mapToDouble(Window::errors).sum());
         figures.put(Figure.SEND_LAG_P99_MS, result.measurements.mergeWindows().getPercentileMs(Latency.SEND_LAG, 99));
         List<Window> windows = timeline.stream()
-                .filter(window -> !result.faultPeriod.overlapsSecond(window.second()))
-                .filter(window -> faults.stream().noneMatch(fault -> isInRecovery(window, fault)))
+                .filter(window -> isSteadySecond.test(window.second()))
                 .toList();
         Tally tally = Tally.createPeriodTally();
         windows.forEach(window -> tally.mergeFrom(result.measurements.getWindow(window.second())));
@@ -107,9 +108,9 @@ final class RunFigures {
                     : Figure.PAUSE_CLIENT_GAP_MS;
             // A gap is recorded in the window in which it ends, however long after the fault that is.
             timeline.stream()
-                    .filter(window -> fault.target() != Role.HOT_LEADER && window.second() >= fault.atSeconds())
-                    .filter(window ->
-                            window.second() - window.maxClientGapMs() / 1_000 < fault.atSeconds() + RECOVERY_SECONDS)
+                    .filter(window -> fault.target() != FaultTarget.HOT_LEADER && window.second() >= fault.atSeconds())
+                    .filter(window -> window.second() - window.maxClientGapMs() / 1_000
+                            < fault.atSeconds() + ScheduledFault.RECOVERY_SECONDS)
                     .forEach(window -> figures.merge(figure, window.maxClientGapMs(), Math::max));
         }
     }
@@ -129,9 +130,5 @@ final class RunFigures {
 
     private void addRecoveryTime(Figure figure, long time) {
         figures.put(figure, time < 0 ? Double.POSITIVE_INFINITY : (double) time);
-    }
-
-    private static boolean isInRecovery(Window window, ScheduledFault fault) {
-        return window.second() >= fault.atSeconds() && window.second() < fault.atSeconds() + RECOVERY_SECONDS;
     }
 }

@@ -5,11 +5,13 @@ import io.hotshard.bench.measurement.Window;
 import io.hotshard.bench.run.RunListener;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Times the faults of one run, and stops the run if a host has failed or the generators stay behind. */
@@ -22,6 +24,7 @@ final class RunSupervisor implements RunListener {
     private final Scenario.Run run;
     private final Layout layout;
     private final Set<Integer> releasedFaultIndexes = ConcurrentHashMap.newKeySet();
+    private final List<Window> timeline = new ArrayList<>();
     private int laggingSeconds;
 
     RunSupervisor(ScenarioContext context, BarrierServer barriers, Scenario.Run run, Layout layout) {
@@ -38,7 +41,7 @@ final class RunSupervisor implements RunListener {
             ScheduledFault fault = run.faults().get(index);
             Instant time = Instant.ofEpochMilli(clock.startWallMs()).plusSeconds(fault.atSeconds());
             context.logEvent("Scheduled " + describeFault(index) + " at " + time);
-            if (fault.target() != Role.HOT_LEADER) {
+            if (fault.target() != FaultTarget.HOT_LEADER) {
                 long delayUs = fault.atSeconds() * 1_000_000L - clock.getNowUs();
                 // An audit can occupy the common pool.
                 CompletableFuture.delayedExecutor(delayUs, TimeUnit.MICROSECONDS, Thread::startVirtualThread)
@@ -50,13 +53,14 @@ final class RunSupervisor implements RunListener {
     @Override
     public void handleQueueReached(int leaderNodeId) {
         // If leadership has moved since the start, the fault would hit a follower, so it misses the run.
-        if (layout.faultHostIndexes().indexOf(leaderNodeId) == 0) {
+        if (layout.findFaultIndex(leaderNodeId) == 0) {
             releaseFault(0);
         }
     }
 
     @Override
     public void handleWindow(Window window) throws IOException {
+        timeline.add(window);
         barriers.throwFirstFailure();
         double maxLagMs = context.scenario().limits().maxSendLagMs();
         laggingSeconds = window.sendLagP99Ms() > maxLagMs ? laggingSeconds + 1 : 0;
@@ -64,6 +68,11 @@ final class RunSupervisor implements RunListener {
             throw new IOException("the generators' p99 send lag has exceeded limits.maxSendLagMs=" + maxLagMs + " for "
                     + laggingSeconds + " s, and is " + window.sendLagP99Ms() + " ms");
         }
+    }
+
+    /** Returns the seconds that have ended. */
+    List<Window> getTimeline() {
+        return timeline;
     }
 
     /** Releases and returns the faults that missed the run, such as that of a hot leader whose queue stayed short. */
@@ -81,7 +90,7 @@ final class RunSupervisor implements RunListener {
             barriers.publishFact(Barrier.createFault(run, faultIndex), true);
             context.logEvent("Started " + describeFault(faultIndex));
             if (run.faults().get(faultIndex).action() == ScheduledFault.Action.DESTROY) {
-                barriers.markLost(layout.faultHostIndexes().get(faultIndex));
+                layout.faultHostIndexes().get(faultIndex).forEach(barriers::markLost);
             }
         }
     }
@@ -89,6 +98,8 @@ final class RunSupervisor implements RunListener {
     private String describeFault(int faultIndex) {
         ScheduledFault fault = run.faults().get(faultIndex);
         return fault.action() + " of " + fault.target() + " host="
-                + context.getHostName(layout.faultHostIndexes().get(faultIndex));
+                + layout.faultHostIndexes().get(faultIndex).stream()
+                        .map(context::getHostName)
+                        .collect(Collectors.joining(","));
     }
 }

@@ -61,10 +61,11 @@ public record Scenario(
             requireRange("referenceSeconds", referenceSeconds, 0, 120);
             for (int index = 1; index < faults.size(); index++) {
                 ScheduledFault fault = faults.get(index);
-                if (fault.target() == Role.HOT_LEADER
+                if (fault.target() == FaultTarget.HOT_LEADER
                         || fault.atSeconds() <= faults.get(index - 1).atSeconds()) {
                     throw new IllegalArgumentException(
-                            "faults must ascend by atSeconds, and only the first can have target=" + Role.HOT_LEADER);
+                            "faults must ascend by atSeconds, and only the first can have target="
+                                    + FaultTarget.HOT_LEADER);
                 }
             }
         }
@@ -92,7 +93,7 @@ public record Scenario(
         Workload unscaled = file.parseWorkload();
         for (ScheduledFault fault : run.faults()) {
             requireRange(run.name() + ": faults[].atSeconds", fault.atSeconds(), 0, unscaled.getDurationSeconds() - 1);
-            if (fault.target() == Role.HOT_LEADER) {
+            if (fault.target() == FaultTarget.HOT_LEADER) {
                 file.setValue("fault.action", Fault.Action.EXTERNAL).setValue("fault.atSeconds", fault.atSeconds());
             }
         }

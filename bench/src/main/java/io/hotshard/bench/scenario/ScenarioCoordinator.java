@@ -1,17 +1,10 @@
 package io.hotshard.bench.scenario;
 
 import io.hotshard.bench.audit.Audit;
-import io.hotshard.bench.generator.RunResult;
-import io.hotshard.bench.measurement.Report;
 import io.hotshard.bench.run.Benchmark;
-import io.hotshard.bench.workload.Json;
 import io.hotshard.server.admin.AdminClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,7 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * Leads the hosts through the runs of a scenario, and audits them. The answers of a run are checked during the next
- * runs. The tables are read at the end, when that disturbs no measurement and follows every fault.
+ * runs. The tables are read at the end, when that disturbs no measurement and follows every fault. A run with
+ * distributedAudit is audited by its generators as soon as it ends.
  */
 public final class ScenarioCoordinator {
     /** The result of a scenario that reached its end. */
@@ -32,12 +26,13 @@ public final class ScenarioCoordinator {
 
     private final ScenarioContext context;
     private final BarrierServer barriers;
-    private final Map<String, ScenarioReport.Run> reportsByRun = new LinkedHashMap<>();
+    private final ScenarioOutput output;
     private final CountDownLatch runsEnded = new CountDownLatch(1);
 
     private ScenarioCoordinator(ScenarioContext context, BarrierServer barriers) {
         this.context = context;
         this.barriers = barriers;
+        output = new ScenarioOutput(context, barriers);
     }
 
     /** Executes the runs from firstRunIndex on. A failed precondition throws IOException, and stops all hosts. */
@@ -60,21 +55,20 @@ public final class ScenarioCoordinator {
         AdminClient admin = new AdminClient(context.cluster());
         List<RunCoordinator> runs = IntStream.range(
                         firstRunIndex, context.scenario().runs().size())
-                .mapToObj(runIndex -> new RunCoordinator(context, barriers, admin, runIndex))
+                .mapToObj(runIndex -> new RunCoordinator(context, barriers, output, admin, runIndex))
                 .toList();
-        // Otherwise an automatic isolation could take the reserved servers of a later run, and would have to be moved.
-        for (RunCoordinator run : runs) {
-            run.placeHotEvent();
-        }
         ExecutorService auditExecutor = Executors.newCachedThreadPool();
         try {
+            // Otherwise an automatic isolation could take the reserved servers of a later run, and would have to be
+            // moved.
+            for (RunCoordinator run : runs) {
+                run.placeHotEvents();
+            }
             for (RunCoordinator coordinator : runs) {
-                RunCoordinator.FinishedRun run = coordinator.executeRun();
-                saveReport(run.report());
-                auditExecutor.execute(() -> saveReport(run.report().withAudit(auditRun(run))));
+                coordinator.executeRun((run, summary) -> auditExecutor.execute(() -> auditRun(run, summary)));
             }
         } catch (IOException | RuntimeException exception) {
-            context.logEvent("Stopping: " + exception);
+            output.saveStopReason(exception.toString());
             throw exception;
         } finally {
             context.logEvent("Auditing the finished runs");
@@ -86,38 +80,20 @@ public final class ScenarioCoordinator {
         return computeOutcome();
     }
 
-    /** Returns the violations, or the reason for which the audit could not finish. */
-    private List<String> auditRun(RunCoordinator.FinishedRun run) {
-        String name = run.report().name();
-        try (RunResult result = run.result()) {
+    private void auditRun(FinishedRun run, ScenarioReport.Run summary) {
+        try (run) {
             Benchmark benchmark = new Benchmark(context.cluster(), null, null, 0, context.log());
-            Audit audit = benchmark.auditAnswers(run.plan(), result);
-            runsEnded.await();
-            Report report = result.buildReport(
-                    run.plan(), List.of(), benchmark.auditTables(run.plan(), result, audit), 0, 0); // TEMPORARY
-            Json.MAPPER.writeValue(
-                    context.outputDirectory().resolve(name + "-report.json").toFile(), report);
-            return report.violations();
-        } catch (IOException | InterruptedException | RuntimeException exception) {
-            return List.of("the audit did not finish: " + exception);
+            run.executeAudit(() -> {
+                Audit audit = benchmark.auditAnswers(run.plan, run.result);
+                runsEnded.await();
+                return benchmark.auditTables(run.plan, run.result, audit);
+            });
+            run.saveSummary(summary);
         }
     }
 
-    private synchronized void saveReport(ScenarioReport.Run run) {
-        reportsByRun.put(run.name(), run);
-        context.log().println(run.formatSummary());
-        try {
-            Json.MAPPER.writeValue(
-                    context.outputDirectory().resolve("scenario.json").toFile(),
-                    new ScenarioReport(
-                            ScenarioReport.VERSION, barriers.listLostHostNames(), List.copyOf(reportsByRun.values())));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
-    private synchronized Outcome computeOutcome() {
-        Collection<ScenarioReport.Run> runs = reportsByRun.values();
+    private Outcome computeOutcome() {
+        List<ScenarioReport.Run> runs = output.listSummaries();
         if (runs.stream().anyMatch(run -> run.audit() != ScenarioReport.AuditState.PASSED)) {
             return Outcome.AUDIT_FAILED;
         }

@@ -81,7 +81,7 @@ public final class ScenarioHost {
     /** Returns the action of the fault whose target is this host, after applying it, or null if there is none. */
     private ScheduledFault.@Nullable Action applyOwnFault(Scenario.Run run, Layout layout)
             throws IOException, InterruptedException {
-        int faultIndex = layout.faultHostIndexes().indexOf(hostIndex);
+        int faultIndex = layout.findFaultIndex(hostIndex);
         if (faultIndex < 0) {
             return null;
         }

@@ -1,5 +1,6 @@
 package io.hotshard.bench.scenario;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.DoubleSummaryStatistics;
 import java.util.Formatter;
 import java.util.List;
@@ -9,9 +10,11 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The content of scenario.json. It is rewritten after each run and audit, so a stopped scenario keeps its figures. */
-record ScenarioReport(int version, List<String> lostHosts, List<Run> runs) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record ScenarioReport(int version, @Nullable String stopReason, List<String> lostHosts, List<Run> runs) {
     static final int VERSION = 1;
 
     enum AuditState {
@@ -49,11 +52,11 @@ record ScenarioReport(int version, List<String> lostHosts, List<Run> runs) {
             Formatter text = new Formatter(Locale.ROOT);
             text.format("%n%s: audit %s%n", name, audit);
             problems.forEach(problem -> text.format("  PROBLEM %s%n", problem));
-            figures.forEach((figure, value) -> text.format("  %-30s %,12.2f%n", figure, value));
+            figures.forEach((figure, value) -> text.format("  %-30s %,14.4f%n", figure, value));
             references.forEach(reference -> text.format("  reference: %s%n", reference));
             for (TargetResult result : targets) {
                 Target target = result.target();
-                text.format("  %-12s %s %s %,.1f%n", result.verdict(), target.figure(), target.bound(), target.limit());
+                text.format("  %-12s %s %s %s%n", result.verdict(), target.figure(), target.bound(), target.limit());
             }
             text.format("  %-14s %5s  mean/max: %10s %10s %14s%n", "role", "hosts", "busy cores", "steal", "packets/s");
             machines.stream()

@@ -2,6 +2,8 @@ package io.hotshard.bench.workload;
 
 import static io.hotshard.bench.workload.Ranges.requireRange;
 
+import io.hotshard.api.Table;
+import io.hotshard.ticketing.TicketingApplication;
 import java.util.List;
 
 /** A validated workload file with its defaults filled in. docs/benchmarks.md describes each key. */
@@ -20,6 +22,8 @@ public record Workload(
         boolean expectSellOut,
         boolean allowRefusals,
         double maxRefusedFraction,
+        double announcedRateFactor,
+        List<String> changeFeedTables,
         boolean distributedAudit,
         int retrySampleSize,
         int recordedReadInterval,
@@ -35,6 +39,10 @@ public record Workload(
         requireRange("sum of phases[].durationSeconds", durationSeconds, 1, MAX_DURATION_SECONDS);
         requireRange("hot.events.count", hot.events().count(), 1, Integer.MAX_VALUE);
         requireRange("maxRefusedFraction", maxRefusedFraction, 0, 1);
+        requireRange("announcedRateFactor", announcedRateFactor, 0.01, 100);
+        for (String tableName : changeFeedTables) {
+            var _ = findTable(tableName);
+        }
         requireRange("retrySampleSize", retrySampleSize, 0, Integer.MAX_VALUE);
         requireRange("recordedReadInterval", recordedReadInterval, 1, Integer.MAX_VALUE);
         requireRange("warmUpSeconds", warmUpSeconds, 0, 60);
@@ -63,6 +71,19 @@ public record Workload(
                 * phases.stream()
                         .mapToDouble(phase -> phase.durationSeconds() * phase.getRateFactor(isHot))
                         .sum();
+    }
+
+    public List<Table<?>> listChangeFeedTables() {
+        return changeFeedTables.stream().<Table<?>>map(Workload::findTable).toList();
+    }
+
+    private static Table<?> findTable(String name) {
+        return new TicketingApplication()
+                .getTables().stream()
+                        .filter(table -> table.getName().equals(name))
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalArgumentException(
+                                "changeFeedTables[]=" + name + " is not a ticketing table"));
     }
 
     private static int sumDurations(List<Phase> phases) {

@@ -32,6 +32,7 @@ import io.hotshard.ticketing.PastSalesRequest;
 import io.hotshard.ticketing.Tables;
 import io.hotshard.ticketing.TransferFundsRequest;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -199,7 +200,8 @@ class BenchCommandTest {
     void generatorsAuditTourAndFindChargeThatNoneOfThemMade() throws Exception {
         int generatorCount = 3;
         ClusterFile clusterFile = cluster.getClusterFile();
-        InetSocketAddress address = new InetSocketAddress("127.0.0.1", LoopbackPorts.findFreeBasePort(1));
+        InetSocketAddress address = Addresses.parseAddress("127.0.0.1:" + LoopbackPorts.findFreeBasePort(1));
+        PrintStream log = System.err;
         WorkloadOptions options = new WorkloadOptions();
         new CommandLine(options).parseArgs((SMALL_RUN + " --duration 2 --dates 6").split(" "));
         RunPlan plan = options.createPlan(options.createWorkload("tour"));
@@ -210,7 +212,7 @@ class BenchCommandTest {
                     return null;
                 });
             }
-            try (Coordinator coordinator = new Coordinator(address, generatorCount, clusterFile.token(), System.err);
+            try (Coordinator coordinator = new Coordinator(address, generatorCount, clusterFile.token(), log);
                     HotshardClient client = HotshardClient.connect(clusterFile)) {
                 Benchmark benchmark = new Benchmark(clusterFile, null, coordinator, 0, System.err);
                 benchmark.loadData(plan);

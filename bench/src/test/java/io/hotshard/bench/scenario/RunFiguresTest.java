@@ -60,7 +60,7 @@ class RunFiguresTest {
             return RunFigures.computeFigures(
                     new ReportBuilder(RunPlan.createWithFreshIds(workload, 1), result.measurements, FaultPeriod.NONE),
                     result,
-                    List.of(new ScheduledFault(ScheduledFault.Action.KILL, Role.RELAY, FAULT_SECOND, 1)),
+                    List.of(new ScheduledFault(ScheduledFault.Action.KILL, FaultTarget.RELAY, FAULT_SECOND, 1)),
                     List.of(new Reference.Summary(1, 10, 1, 0, 0), secondReference));
         }
     }

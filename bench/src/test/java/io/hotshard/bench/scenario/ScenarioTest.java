@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.bench.workload.Dataset;
+import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +32,17 @@ class ScenarioTest {
                     scaled.background().rate(),
                     1e-6);
         }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"tour-day.json, 120000", "tour-day-40.json, 15000"})
+    void tourDayHasExpectedRateOnHottestEvent(String fileName, double expectedRate) throws IOException {
+        Scenario scenario = Scenario.readFile(SCENARIO_DIRECTORY.resolve(fileName));
+
+        Dataset dataset = new Dataset(RunPlan.createWithFreshIds(
+                scenario.createWorkload(scenario.runs().getFirst(), 1), 1));
+
+        assertEquals(expectedRate, dataset.getScheduledRate(0), expectedRate / 100);
     }
 
     @ParameterizedTest(name = "{2}")
