@@ -18,6 +18,7 @@
     <module>client</module>
     <module>server</module>
     <module>cli</module>
+    <module>archive</module>
     <module>testkit</module>
     <module>ticketing</module>
     <module>bench</module>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>io.hotshard</groupId>
         <artifactId>hotshard-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.hotshard</groupId>
+        <artifactId>hotshard-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

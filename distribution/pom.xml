@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.hotshard</groupId>
       <artifactId>hotshard-ticketing</artifactId>
     </dependency>
     <dependency>

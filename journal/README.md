@@ -9,6 +9,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Admission under overload](design/admission.md)
 - [One authority on the running application](design/application-authority.md)
 - [Arbiters: restarts while a node is down](design/arbiters.md)
+- [Continuous backup](design/archive.md)
 - [Backups](design/backup.md)
 - [Bulk loading and the size of a node](design/bulk-load.md)
 - [A few busy rows on different shards](design/busy-rows.md)

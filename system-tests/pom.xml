@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-archive</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.hotshard</groupId>
       <artifactId>hotshard-ticketing</artifactId>
       <scope>test</scope>
     </dependency>

@@ -78,6 +78,12 @@ groups:
         labels: { severity: warning }
         annotations:
           { summary: "A consumer has stopped reading the change feed. Restart it before its cursor expires." }
+      - alert: HotshardArchiveBehind
+        # The limit allows for the interval between scrapes. A shard whose archive was stopped alerts for a day.
+        expr: time() - (max by (shard) (max_over_time(hotshard_archive_timestamp_seconds[1d])) > 0) > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The archive of shard {{ $labels.shard }} is over 60 s behind. Check its worker." }
       - alert: HotshardCertificateExpiring
         expr: hotshard_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -6,6 +6,23 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>io.hotshard:hotshard-archive</exclude>
+        <exclude>software.amazon.awssdk:*</exclude>
+        <exclude>software.amazon.eventstream:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Nodes and clients do not load the AWS SDK. -->
+    <dependencySet>
+      <outputDirectory>lib/archive</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.hotshard:hotshard-archive</include>
+        <include>software.amazon.awssdk:*</include>
+        <include>software.amazon.eventstream:*</include>
+        <include>org.reactivestreams:*</include>
+      </includes>
     </dependencySet>
     <!-- Netty would otherwise unpack these into the temporary directory, which can be read-only or noexec. -->
     <dependencySet>
@@ -31,6 +48,7 @@
         <include>io.hotshard:*</include>
       </includes>
       <excludes>
+        <exclude>*:hotshard-archive</exclude>
         <exclude>*:hotshard-bench</exclude>
         <exclude>*:hotshard-cli</exclude>
         <exclude>*:hotshard-server</exclude>

@@ -8,6 +8,8 @@ tests:
       - { series: 'hotshard_leader{shard="0",instance="b"}', values: 0x6 1x14 }
       - { series: 'hotshard_replies_total{function="buy",status="SOLD_OUT"}', values: 0+1000x20 }
       - { series: hotshard_shards, values: 1x20 }
+      - { series: 'hotshard_archive_timestamp_seconds{shard="0"}', values: 0+15x20 }
+      - { series: 'hotshard_archive_timestamp_seconds{shard="1"}', values: 0x20 }
       - { series: 'up{job="hotshard"}', values: 1x20 }
     promql_expr_test:
       - { expr: 'max_over_time(ALERTS{alertstate="firing"}[5m])', eval_time: 5m, exp_samples: [] }
@@ -29,10 +31,11 @@ tests:
       - { series: hotshard_queued_calls, values: 20000x20 }
       - { series: hotshard_failing_scheduled_calls, values: 1x20 }
       - { series: hotshard_change_lag_seconds, values: 11x20 }
+      - { series: hotshard_archive_timestamp_seconds, values: 1x20 }
       - { series: hotshard_change_pages_total, values: 0+5000x4 20000x15 }
       - { series: hotshard_certificate_expiry_timestamp_seconds, values: 86400x20 }
     promql_expr_test:
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 16 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 17 }] }
   - name: an outage of all nodes stays critical
     interval: 1m
     input_series:

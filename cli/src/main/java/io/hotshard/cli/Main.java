@@ -40,6 +40,7 @@ public final class Main {
             ExportCommand.class,
             ChangesCommand.class,
             BackupCommand.class,
+            ArchiveCommand.class,
             RestoreCommand.class,
             DeployCommand.class,
             FunctionControlCommand.class,

@@ -33,7 +33,7 @@ final class ProgressPrinter implements Progress {
             case VERIFYING -> "Verifying";
             case LOADING -> "Loading";
         };
-        output.printf(Locale.ROOT, "%s: %d%%, %,.1f MB%n", verb, (int) (100 * fraction), byteCount / 1e6);
+        output.printf(Locale.ROOT, "%s: %d%%, %,.1f MB%n", verb, (int) Math.min(100, 100 * fraction), byteCount / 1e6);
     }
 
     /** Describes the backup, and the time since this printer was created. */

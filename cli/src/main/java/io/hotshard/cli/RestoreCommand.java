@@ -5,6 +5,8 @@ import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
+import io.hotshard.cluster.backup.TaskRunner;
+import io.hotshard.protocol.Slice;
 import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.backup.IsolationArchive;
 import io.hotshard.server.backup.ParallelTaskRunner;
@@ -14,6 +16,8 @@ import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,25 +31,55 @@ final class RestoreCommand extends ClusterCommand {
             description = "The directory that 'backup' wrote.")
     private Path directory;
 
+    @Option(
+            names = "--slice",
+            paramLabel = "I/N",
+            description = "Loads the backup's shards whose ID modulo N is I. The cluster serves once all N have run.")
+    private @Nullable String slice;
+
     @Override
     public Integer call() throws IOException {
         ClusterFile cluster = readClusterFile();
         ProgressPrinter progress = new ProgressPrinter(getErrorOutput());
-        Backup backup = openBackup(directory, progress);
+        Slice loadedSlice = slice == null ? Slice.ALL : Slice.parseSlice(slice);
+        Backup backup = openBackup(directory, progress, loadedSlice);
         ApplicationArchive application = new ApplicationArchive(backup);
-        application.checkCluster(cluster);
         Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
-        restorer.createShards(IsolationArchive.readPartitions(backup), getErrorOutput()::println);
-        restorer.restoreCluster(_ -> application.installApplication(cluster, getErrorOutput()::println), progress);
+        if (loadedSlice.index() == 0) {
+            application.checkCluster(cluster);
+            restorer.createShards(IsolationArchive.readPartitions(backup), getErrorOutput()::println);
+        }
+        TaskRunner.Task<Backup> preparation = _ -> application.installApplication(cluster, getErrorOutput()::println);
+        if (slice == null) {
+            restorer.restoreCluster(preparation, progress);
+        } else {
+            List<Integer> pendingShardIds = restorer.restoreSlice(loadedSlice, preparation, progress);
+            if (!pendingShardIds.isEmpty()) {
+                getOutput()
+                        .println("Loaded slice " + loadedSlice
+                                + ". The cluster serves once other slices have loaded shardIds=" + pendingShardIds
+                                + ".");
+                return SUCCESS;
+            }
+        }
         getOutput().println("Restored " + progress.summarizeBackup(backup.getManifest()) + ".");
         return SUCCESS;
     }
 
     /** Verifies the backup in backupDirectory. */
     static Backup openBackup(Path backupDirectory, Progress progress) throws IOException {
+        return openBackup(backupDirectory, progress, Slice.ALL);
+    }
+
+    private static Backup openBackup(Path backupDirectory, Progress progress, Slice slice) throws IOException {
         if (!Files.isDirectory(backupDirectory)) {
             throw new ConfigurationException("the backup directory " + backupDirectory + " does not exist");
         }
-        return Backup.openBackup(LocalFileSystem.openForReading(backupDirectory), new ParallelTaskRunner(), progress);
+        return Backup.openBackup(
+                LocalFileSystem.openForReading(backupDirectory),
+                new ParallelTaskRunner(),
+                progress,
+                slice,
+                ObjectStores::openStore);
     }
 }

@@ -6,10 +6,9 @@ import io.hotshard.client.core.Subscription;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.Slice;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,6 @@ public record ChangeFeedOptions(
         boolean snapshot, @Nullable String cursor, @Nullable String slice, boolean reset, boolean exitWhenIdle) {
     /** Reads all partitions from the present on. */
     public static final ChangeFeedOptions DEFAULT = new ChangeFeedOptions(false, null, null, false, false);
-
-    private static final int MAX_SLICE_COUNT = 4096;
-    private static final Pattern SLICE = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
 
     public ChangeFeedOptions {
         if (slice != null) {
@@ -75,14 +71,10 @@ public record ChangeFeedOptions(
     }
 
     private static ShardRange parseSlice(String text) {
-        Matcher parts = SLICE.matcher(text);
-        int count = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
-        if (count == 0 || count > MAX_SLICE_COUNT || Integer.parseInt(parts.group(1)) >= count) {
-            throw new InvalidArgumentException("slice '" + text + "' is not I/N with 0 <= I < N <= " + MAX_SLICE_COUNT);
-        }
-        return RangeMap.divideEqually(count)
+        Slice parsed = Slice.parseSlice(text);
+        return RangeMap.divideEqually(parsed.count())
                 .getRanges()
-                .get(Integer.parseInt(parts.group(1)))
+                .get(parsed.index())
                 .withShardId(Frames.NO_SHARD);
     }
 }

@@ -2,6 +2,7 @@ package io.hotshard.cluster;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.cluster.archive.ArchiveService;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupService;
 import io.hotshard.cluster.directory.DirectoryShard;
@@ -153,7 +154,10 @@ public final class ShardReplica implements AutoCloseable {
                 environment.random().nextDouble(1, 1.5),
                 environment.diskBudget(),
                 disk);
+        this.changes =
+                new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
         this.backups = new BackupService(
+                new ArchiveService(changes.getSource(), context.clock()),
                 engine,
                 log,
                 store,
@@ -161,8 +165,7 @@ public final class ShardReplica implements AutoCloseable {
                 disk::isSpaceNeeded,
                 load::getCompetingCallsPerSecond,
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
-        this.changes =
-                new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
+
         this.leadership = new LeadershipPolicy(shardId, engine, resources, load);
         this.logCacheHeap = environment.heapBudget().openAccount(HeapPool.LOG_CACHES);
     }
@@ -495,6 +498,7 @@ public final class ShardReplica implements AutoCloseable {
                 witnesses.getNodeIds(),
                 engine.getHistoryStatus(),
                 changes.getStatus(),
+                backups.getArchivedTimeMs(),
                 measureProgress(replicaStatus, statistics));
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param spareRowMemoryBytes how far the rows can grow, within their own limit and the node's
  * @param abandonedLogFiles the files with possibly committed entries that the shard has resumed without
  * @param ranges null unless the replica is serving
+ * @param archivedTimeMs the time through which the shard is archived, if a worker has recently read this replica, or 0
  */
 public record ShardStatus(
         int shardId,
@@ -34,4 +35,5 @@ public record ShardStatus(
         List<Integer> witnessNodeIds,
         HistoryStatus history,
         FeedStatus feed,
+        long archivedTimeMs,
         ProgressStatus progress) {}

@@ -29,6 +29,7 @@ final class ArchitectureTest {
             "bench",
             "testkit",
             "ticketing",
+            "archive",
             "cli",
             "server",
             "client",

@@ -181,6 +181,10 @@ final class Metrics {
                 "change_pages",
                 "Pages sent to consumers of the change feed",
                 shard -> shard.feed().pageCount());
+        addGauge(
+                "archive_timestamp_seconds",
+                "The time through which the shard is archived, if a worker reads this replica, or 0",
+                shard -> shard.archivedTimeMs() / 1e3);
     }
 
     private void addEngineMetrics() {

@@ -12,8 +12,9 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Takes backups during a simulation, checks each, and restores one into a cluster of another shape. */
+/** Takes backups or cuts of an archive during a simulation, checks each, and restores one into a cluster of another shape. */
 final class BackupChecker {
     private static final int TIMEOUT_MS = 30_000;
 
@@ -21,13 +22,15 @@ final class BackupChecker {
     private final Workload workload;
     private final SplittableRandom random;
     private final BackupOptions options;
+    private final @Nullable ArchiveChecker archive;
     private final List<SimulatedBackup> backups = new ArrayList<>();
 
-    BackupChecker(SimulatedCluster cluster, Workload workload, SplittableRandom random) {
+    BackupChecker(SimulatedCluster cluster, Workload workload, SplittableRandom random, boolean usesArchive) {
         this.cluster = cluster;
         this.workload = workload;
         this.random = random;
         this.options = new BackupOptions(256 << random.nextInt(8), TIMEOUT_MS * EventQueue.MS);
+        this.archive = usesArchive ? new ArchiveChecker(cluster, options, random) : null;
     }
 
     int getBackupCount() {
@@ -39,7 +42,11 @@ final class BackupChecker {
         BooleanSupplier isOver = startTimer(cluster, durationMs);
         while (!isOver.getAsBoolean()) {
             try {
-                takeBackup(isOver);
+                if (archive == null) {
+                    takeBackup(isOver);
+                } else {
+                    archive.runWorkers(isOver, backups::add);
+                }
             } catch (IOException e) {
                 requireKilled(e);
             }
@@ -49,7 +56,11 @@ final class BackupChecker {
     /** The faults must have ended, so one more backup must succeed. */
     void checkBackups() {
         try {
-            takeBackup(() -> false);
+            if (archive == null) {
+                takeBackup(() -> false);
+            } else {
+                archive.takeFinalCuts(backups::add);
+            }
             backups.forEach(backup -> workload.checkBackup(new BackupContent(backup.startNs(), false, backup)));
             checkRestore(backups.get(random.nextInt(Math.max(1, backups.size() - 1))));
         } catch (IOException e) {

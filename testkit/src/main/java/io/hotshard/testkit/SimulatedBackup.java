@@ -8,6 +8,7 @@ import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.BackupWriter;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
+import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** A backup of a simulated cluster, which began at startNs. */
-record SimulatedBackup(long startNs, MemoryFileSystem files, Backup backup) implements BackupContent.TableExporter {
+/** A backup of a simulated cluster, which has all that was acknowledged before startNs. */
+record SimulatedBackup(long startNs, MemoryFileSystem files, Backup backup, int sliceCount)
+        implements BackupContent.TableExporter {
     static SimulatedBackup takeBackup(BackupEnvironment environment, BackupOptions options, RandomGenerator random)
             throws IOException {
         long startNs = environment.getMonotonicNs();
@@ -27,11 +29,18 @@ record SimulatedBackup(long startNs, MemoryFileSystem files, Backup backup) impl
             writer.finishBackup(Map.of());
         }
         files.losePower();
-        return new SimulatedBackup(startNs, files, Backup.openBackup(files, environment, Progress.NONE));
+        return new SimulatedBackup(startNs, files, Backup.openBackup(files, environment, Progress.NONE), 1);
     }
 
     void restoreCluster(BackupEnvironment environment, BackupOptions options) throws IOException {
-        new Restorer(environment, backup, options).restoreCluster(_ -> {}, Progress.NONE);
+        if (sliceCount == 1) {
+            new Restorer(environment, backup, options).restoreCluster(_ -> {}, Progress.NONE);
+            return;
+        }
+        for (int index = 0; index < sliceCount; index++) {
+            new Restorer(environment, backup, options)
+                    .restoreSlice(new Slice(index, sliceCount), _ -> {}, Progress.NONE);
+        }
     }
 
     @Override

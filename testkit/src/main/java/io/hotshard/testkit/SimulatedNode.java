@@ -47,6 +47,7 @@ final class SimulatedNode implements Clock {
     private long clockBaseSimulatedNs;
     private int clockSlowdown = 1;
     private long wallOffsetMs;
+    private boolean hasHadWrongWallTime;
     private int wallClockSlowdown = 1;
     private long wallSlowdownStartMs;
     private @Nullable Runnable armedCrash;
@@ -180,6 +181,7 @@ final class SimulatedNode implements Clock {
     void setClockSlowdown(int factor) {
         wallSlowdownStartMs = events.getWallTimeMs();
         wallClockSlowdown = factor;
+        hasHadWrongWallTime |= factor != 1;
         setMonotonicSlowdown(factor);
     }
 
@@ -190,7 +192,12 @@ final class SimulatedNode implements Clock {
         getHosts().forEach(ReplicaHost::requestPoll);
     }
 
+    boolean hasHadWrongWallTime() {
+        return hasHadWrongWallTime;
+    }
+
     void setWallOffsetMs(long offsetMs) {
+        hasHadWrongWallTime |= offsetMs != 0;
         wallOffsetMs = offsetMs;
     }
 

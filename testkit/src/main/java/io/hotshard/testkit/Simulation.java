@@ -97,8 +97,9 @@ public final class Simulation {
                 simulation.deploys = SimulatedDeploys.startWithRandomJars(cluster, workload, random.split());
             }
             SplittableRandom backupRandom = new SplittableRandom(~seed);
-            if (workload.checksBackups() && backupRandom.nextInt(4) < 2) {
-                simulation.backups = new BackupChecker(cluster, workload, backupRandom);
+            int backupKind = backupRandom.nextInt(4);
+            if (workload.checksBackups() && backupKind < 3) {
+                simulation.backups = new BackupChecker(cluster, workload, backupRandom, backupKind == 2);
             }
             if (new SplittableRandom(-seed).nextBoolean()) {
                 simulation.startFeeds();

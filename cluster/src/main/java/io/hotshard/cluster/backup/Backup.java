@@ -1,19 +1,26 @@
 package io.hotshard.cluster.backup;
 
 import io.hotshard.api.Table;
+import io.hotshard.cluster.archive.ArchiveReference;
+import io.hotshard.cluster.archive.ArchivedShardReader;
+import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectRouter;
-import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.VerifyingReader;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a complete backup. Methods block. Thread-safe. */
 public final class Backup {
@@ -22,17 +29,33 @@ public final class Backup {
     private final FileSystem files;
     private final BackupManifest manifest;
     private final RangeMap owners;
+    private final TaskRunner runner;
+    private final @Nullable ObjectStore archiveStore;
 
-    Backup(FileSystem files, BackupManifest manifest) {
+    Backup(FileSystem files, BackupManifest manifest, @Nullable ObjectStore archiveStore, TaskRunner runner) {
+        this.runner = runner;
+        this.archiveStore = archiveStore;
         this.files = files;
         this.manifest = manifest;
         this.owners = new RangeMap(manifest.owners());
     }
 
-    /** Reads every byte, and throws IOException unless the backup is complete and intact. */
+    /** Opens all shards of a backup that refers to no archive. */
     public static Backup openBackup(FileSystem files, TaskRunner runner, Progress progress) throws IOException {
-        Backup backup = new Backup(files, BackupManifest.readFile(files));
-        backup.verifyFiles(runner, progress);
+        return openBackup(files, runner, progress, Slice.ALL, location -> {
+            throw new IOException("the backup in " + files + " refers to the archive " + location.uri());
+        });
+    }
+
+    /** Reads every byte of the attachments and of the shards of slice, and throws IOException unless all are intact. */
+    public static Backup openBackup(
+            FileSystem files, TaskRunner runner, Progress progress, Slice slice, ObjectStore.Opener opener)
+            throws IOException {
+        BackupManifest manifest = BackupManifest.readFile(files);
+        ArchiveReference archive = manifest.archive();
+        Backup backup =
+                new Backup(files, manifest, archive == null ? null : opener.openStore(archive.location()), runner);
+        backup.verifyFiles(progress, slice);
         return backup;
     }
 
@@ -55,9 +78,10 @@ public final class Backup {
     public <R extends Record> void exportShard(ShardFiles shard, Table<R> table, Consumer<? super R> consumer)
             throws IOException {
         try (TableMerge<R> merge = new TableMerge<>(table, consumer)) {
-            readTable(shard, shard.changes(), table, merge);
+            EffectRouter filter = (hash, tableId) -> tableId == table.getId() && isOwner(shard, hash) ? merge : null;
+            readChanges(shard, batch -> BatchFormat.applyBatch(batch, filter));
             merge.endChanges();
-            readTable(shard, shard.scan(), table, merge);
+            readScan(shard, batch -> BatchFormat.applyBatch(batch, filter));
         }
     }
 
@@ -66,19 +90,40 @@ public final class Backup {
         return owners.findShardId(partitionHash) == shard.shardId();
     }
 
-    void readBatches(FileEntry file, TaskRunner.Task<byte[]> consumer) throws IOException {
-        BatchFile.readBatches(files, file, consumer);
+    void readScan(ShardFiles shard, TaskRunner.Task<byte[]> consumer) throws IOException {
+        ArchivedShardReader archived = findArchivedShard(shard);
+        if (archived != null) {
+            archived.readScan(consumer);
+        }
+        BatchFile.readBatches(files, shard.scan(), consumer);
     }
 
-    void verifyFiles(TaskRunner runner, Progress progress) throws IOException {
+    void readChanges(ShardFiles shard, TaskRunner.Task<byte[]> consumer) throws IOException {
+        ArchivedShardReader archived = findArchivedShard(shard);
+        if (archived != null) {
+            archived.readChanges(consumer);
+        }
+        BatchFile.readBatches(files, shard.changes(), consumer);
+    }
+
+    void verifyFiles(Progress progress, Slice slice) throws IOException {
         Set<String> presentNames = Set.copyOf(files.listFiles());
         for (FileEntry file : manifest.listFiles()) {
             if (!presentNames.contains(file.name())) {
                 throw new IOException("the backup in " + files + " is incomplete: it lacks file=" + file.name());
             }
         }
-        LongConsumer counter = progress.createCounter(Progress.Step.VERIFYING, manifest.getSizeBytes());
-        runner.runTasks(manifest.listFiles(), file -> {
+        List<FileEntry> sliceFiles = new ArrayList<>(manifest.attachments());
+        manifest.listShards(slice).forEach(shard -> sliceFiles.addAll(List.of(shard.scan(), shard.changes())));
+        long otherSliceBytes = manifest.getShardBytes(Slice.ALL) - manifest.getShardBytes(slice);
+        LongConsumer counter =
+                progress.createCounter(Progress.Step.VERIFYING, manifest.getSizeBytes() - otherSliceBytes);
+        if (archiveStore != null) {
+            runner.runTasks(
+                    manifest.listShards(slice),
+                    shard -> Objects.requireNonNull(findArchivedShard(shard)).verifyObjects(counter));
+        }
+        runner.runTasks(sliceFiles, file -> {
             VerifyingReader reader = new VerifyingReader(file.name(), file.digest());
             byte[] buffer = new byte[(int) Math.min(READ_BYTES, reader.getRemainingBytes())];
             while (reader.getRemainingBytes() > 0) {
@@ -89,8 +134,10 @@ public final class Backup {
         });
     }
 
-    private void readTable(ShardFiles shard, FileEntry file, Table<?> table, EffectSink sink) throws IOException {
-        EffectRouter filter = (hash, tableId) -> tableId == table.getId() && isOwner(shard, hash) ? sink : null;
-        readBatches(file, batch -> BatchFormat.applyBatch(batch, filter));
+    private @Nullable ArchivedShardReader findArchivedShard(ShardFiles shard) {
+        ArchiveReference archive = manifest.archive();
+        return archive == null
+                ? null
+                : new ArchivedShardReader(Objects.requireNonNull(archiveStore), archive, shard.shardId(), runner);
     }
 }

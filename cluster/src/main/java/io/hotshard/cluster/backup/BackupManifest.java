@@ -3,11 +3,13 @@ package io.hotshard.cluster.backup;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.cluster.archive.ArchiveReference;
 import io.hotshard.cluster.backup.legacy.Format2Manifest;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileAppender;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param attachments files that the backup only stores
  * @param timeBounds those of all shards, merged; null in format 1
  * @param lastScheduledCallId the highest of all shards; null before format 3
+ * @param archive null unless the archive has the effects that precede those of the shards' files
  */
 public record BackupManifest(
         long backupId,
@@ -33,7 +36,8 @@ public record BackupManifest(
         List<ShardFiles> shards,
         List<FileEntry> attachments,
         @Nullable TimeBounds timeBounds,
-        @Nullable Long lastScheduledCallId) {
+        @Nullable Long lastScheduledCallId,
+        @Nullable ArchiveReference archive) {
     private static final String FILE_NAME = "manifest";
     private static final String TEMPORARY_FILE_NAME = "manifest.tmp";
     private static final int MAX_BYTES = 64 << 20;
@@ -42,7 +46,11 @@ public record BackupManifest(
     public record FileEntry(String name, FileDigest digest) {}
 
     /** Two {@link BatchFile}s: a fuzzy scan, and the changes that bring it to the cut. */
-    public record ShardFiles(int shardId, FileEntry scan, FileEntry changes) {}
+    public record ShardFiles(int shardId, FileEntry scan, FileEntry changes) {
+        public long getSizeBytes() {
+            return scan.digest().sizeBytes() + changes.digest().sizeBytes();
+        }
+    }
 
     static BackupManifest readFile(FileSystem files) throws IOException {
         if (!files.listFiles().contains(FILE_NAME)) {
@@ -76,11 +84,27 @@ public record BackupManifest(
     }
 
     public long getSizeBytes() {
-        return listFiles().stream().mapToLong(file -> file.digest().sizeBytes()).sum();
+        return attachments.stream().mapToLong(file -> file.digest().sizeBytes()).sum() + getShardBytes(Slice.ALL);
+    }
+
+    /** Includes the shard's archived objects. */
+    long getShardBytes(ShardFiles shard) {
+        return shard.getSizeBytes()
+                + (archive == null ? 0 : archive.getShard(shard.shardId()).getSizeBytes());
+    }
+
+    long getShardBytes(Slice slice) {
+        return listShards(slice).stream().mapToLong(this::getShardBytes).sum();
+    }
+
+    List<ShardFiles> listShards(Slice slice) {
+        return shards.stream()
+                .filter(shard -> slice.containsShard(shard.shardId()))
+                .toList();
     }
 
     /** Completes the backup durably and atomically. The content of the other files must be synced. */
-    void publishFile(FileSystem files) throws IOException {
+    public void publishFile(FileSystem files) throws IOException {
         byte[] bytes = Envelope.encodeValue(Codecs.getCodec(BackupManifest.class), this);
         new FileAppender(TEMPORARY_FILE_NAME).append(files, bytes, bytes.length);
         files.syncDirectory();

@@ -6,7 +6,9 @@ import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.RestoreStatus;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.SourceCost;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
@@ -41,15 +43,29 @@ public sealed interface BackupMessage {
     /** Consecutive committed entries, of which there can be none. */
     record LogChunk(List<LogEntry> entries, long commitIndex) implements BackupMessage {}
 
+    /**
+     * Asks any replica for a {@link LogChunk} of about maxBytes after afterIndex, without a session.
+     *
+     * @param position that of the last batch through afterIndex
+     * @param archivedTimeMs the time through which the shard is durably archived, for the replica's metrics, or 0
+     */
+    record ReadArchive(long afterIndex, HistoryPosition position, int maxBytes, SourceCost maxCost, long archivedTimeMs)
+            implements BackupMessage {}
+
+    /** The replica has released the requested entries, or its history does not contain the position. */
+    record LogGap(boolean isHistoryLost) implements BackupMessage {}
+
     record CloseSession(long sessionId) implements BackupMessage {}
 
     /** Asks the leader for a {@link Barrier}. */
     record GetBarrier() implements LeaderRequest {}
 
-    /** The log through commitIndex has all that the shard acknowledged before the request, and has these claims. */
-    record Barrier(long commitIndex, List<Claim> claims, long idOriginMs) implements BackupMessage {}
+    /** The log through commitIndex has all that the shard acknowledged before the request, and has these claims.
+     * position and timeMs are those of the leader when the request arrived. */
+    record Barrier(long commitIndex, List<Claim> claims, long idOriginMs, HistoryPosition position, long timeMs)
+            implements BackupMessage {}
 
-    /** Asks the leader for its {@link RestoreReply}, as the next five do after their step of a restore. */
+    /** Asks the leader for its {@link RestoreReply}, as the following requests do after their step of a restore. */
     record GetRestoreStatus() implements LeaderRequest {}
 
     record BeginRestore(long backupId) implements LeaderRequest {}
@@ -63,6 +79,8 @@ public sealed interface BackupMessage {
     record PinRanges(long backupId) implements LeaderRequest {}
 
     record LoadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) implements LeaderRequest {}
+
+    record CompleteSource(long backupId, int sourceShardId) implements LeaderRequest {}
 
     record FinishRestore(
             long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds, long lastScheduledCallId)
@@ -104,7 +122,10 @@ public sealed interface BackupMessage {
             Refusal.class,
             MoveRange.class,
             MemoryRefusal.class,
-            PinRanges.class));
+            PinRanges.class,
+            ReadArchive.class,
+            LogGap.class,
+            CompleteSource.class));
 
     default byte[] encodeMessage() {
         return Envelope.encodeValue(CODEC, this);

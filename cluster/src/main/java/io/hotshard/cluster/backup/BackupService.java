@@ -1,9 +1,11 @@
 package io.hotshard.cluster.backup;
 
+import io.hotshard.cluster.archive.ArchiveService;
 import io.hotshard.cluster.backup.BackupMessage.CloseSession;
 import io.hotshard.cluster.backup.BackupMessage.Done;
 import io.hotshard.cluster.backup.BackupMessage.GetLoad;
 import io.hotshard.cluster.backup.BackupMessage.OpenSession;
+import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.backup.BackupMessage.ReadLog;
 import io.hotshard.cluster.backup.BackupMessage.ReadScan;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
@@ -34,6 +36,7 @@ public final class BackupService {
 
     private record Lease(BackupSession session, long expiryNs) {}
 
+    private final ArchiveService archive;
     private final Replica replica;
     private final SegmentedLog log;
     private final ShardStore store;
@@ -46,6 +49,7 @@ public final class BackupService {
 
     /** threadLoad returns the call rate of the busy leaders on the replica's thread. */
     public BackupService(
+            ArchiveService archive,
             ShardEngine engine,
             SegmentedLog log,
             ShardStore store,
@@ -54,12 +58,13 @@ public final class BackupService {
             LongSupplier threadLoad,
             long maxRetainedLogBytes) {
         this.replica = engine.getReplica();
+        this.archive = archive;
         this.log = log;
         this.store = store;
         this.isSpaceNeeded = isSpaceNeeded;
         this.threadLoad = threadLoad;
         this.maxRetainedLogBytes = maxRetainedLogBytes;
-        this.leaderRequests = new LeaderRequests(engine, limits);
+        this.leaderRequests = new LeaderRequests(engine, store, limits);
         engine.setStepDownListener(this::handleStepDown);
     }
 
@@ -69,6 +74,10 @@ public final class BackupService {
         } else {
             requests.add(new PendingRequest(request, onReply));
         }
+    }
+
+    public long getArchivedTimeMs() {
+        return archive.getArchivedTimeMs();
     }
 
     /** Runs between batches. Returns when the next step is due, or Long.MAX_VALUE if other events will prompt it. */
@@ -109,6 +118,7 @@ public final class BackupService {
                 useSession(read.sessionId(), onReply, nowNs, session -> session.requestChunk(read, onReply));
             case ReadLog read ->
                 useSession(read.sessionId(), onReply, nowNs, session -> session.readLog(read, onReply));
+            case ReadArchive read -> archive.readEntries(read, onReply);
             case CloseSession close -> {
                 closeSession(close.sessionId());
                 onReply.accept(new Done());

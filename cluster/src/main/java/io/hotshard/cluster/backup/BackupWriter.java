@@ -1,14 +1,10 @@
 package io.hotshard.cluster.backup;
 
-import io.hotshard.cluster.backup.BackupManifest.FileEntry;
-import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
-import io.hotshard.storage.files.FileAppender;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,8 +25,7 @@ public final class BackupWriter implements AutoCloseable {
     private static final long ROUND_NS = 1_000_000_000;
     /** A paced copy follows the log this often. A whole round's entries of all shards would be a burst of I/O. */
     private static final long PACED_LOG_INTERVAL_NS = 20_000_000;
-    /** Above this rate of changes the cluster is busy, and scans are paced. A checkpoint has the same threshold. */
-    private static final long MAX_QUIET_BYTES_PER_SECOND = 1_000_000;
+
     /**
      * Ends a backup that is too slow for the cluster's writes, whose copies would fail for ever. Failures in quick
      * succession count as one, so that no series of faults reaches this count before the timeout.
@@ -85,27 +80,9 @@ public final class BackupWriter implements AutoCloseable {
 
     /** Writes the remaining files, reads all of them back, and then publishes the manifest. */
     public BackupManifest finishBackup(Map<String, Attachment> attachmentsByName) throws IOException {
-        cut.settleLoans();
-        List<ShardFiles> shards = new ArrayList<>();
-        for (ShardCopy copy : copiesByShardId.values()) {
-            shards.add(copy.getImage().finishFiles());
-        }
-        List<FileEntry> attachments = new ArrayList<>();
-        for (Map.Entry<String, Attachment> attachment : attachmentsByName.entrySet()) {
-            FileAppender appender = new FileAppender(attachment.getKey());
-            byte[] content = attachment.getValue().readContent();
-            appender.append(files, content, content.length);
-            attachments.add(new FileEntry(attachment.getKey(), appender.getDigest()));
-        }
-        BackupManifest manifest = new BackupManifest(
-                backupId,
-                cut.mergeCounters(),
-                cut.findOwners(),
-                shards,
-                attachments,
-                cut.mergeTimeBounds(),
-                cut.findLastScheduledCallId());
-        new Backup(files, manifest).verifyFiles(environment, progress);
+        BackupManifest manifest =
+                new BackupPublisher(cut.listShards()).writeFiles(files, backupId, attachmentsByName, null);
+        new Backup(files, manifest, null, environment).verifyFiles(progress, Slice.ALL);
         manifest.publishFile(files);
         return manifest;
     }
@@ -127,7 +104,7 @@ public final class BackupWriter implements AutoCloseable {
             changeBytes.addAndGet(copy.getImage().getChangeBytes() - startChangeBytes);
         });
         isPaced = changeBytes.get() * 1e9
-                > (double) MAX_QUIET_BYTES_PER_SECOND * (environment.getMonotonicNs() - startNs);
+                > (double) SourceSelector.MAX_QUIET_BYTES_PER_SECOND * (environment.getMonotonicNs() - startNs);
         progress.reportProgress(
                 Progress.Step.COPYING,
                 sumOverCopies(copy -> copy.getImage().getSizeBytes()),
@@ -150,7 +127,13 @@ public final class BackupWriter implements AutoCloseable {
         ShardCopy copy = client.retryUntilTimeout("shardId=" + shardId, () -> {
             int nodeId = sources.selectSource(shardId, previous == null ? Frames.NO_NODE : previous.getNodeId());
             return new ShardCopy(
-                    environment, client, files, shardId, nodeId, lastSessionId.incrementAndGet(), options.chunkBytes());
+                    environment,
+                    client,
+                    name -> new BatchFile(files, name),
+                    shardId,
+                    nodeId,
+                    lastSessionId.incrementAndGet(),
+                    options.chunkBytes());
         });
         copiesByShardId.put(shardId, copy);
         if (previous != null) {

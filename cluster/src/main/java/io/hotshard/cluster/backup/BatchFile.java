@@ -19,7 +19,7 @@ import java.io.IOException;
  * { length:4 checksum:4 batch }+             the checksum is salted with the offset of its length
  * </pre>
  */
-final class BatchFile {
+final class BatchFile implements BatchOutput {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     /** Each batch is synced. A log on the same disk waits behind one, as it does behind a checkpoint's block. */
     private static final int FULL_BATCH_BYTES = 512 * 1024;
@@ -57,22 +57,25 @@ final class BatchFile {
         }
     }
 
-    EffectSink getSink() {
+    @Override
+    public EffectSink getSink() {
         return effects;
     }
 
-    long getSizeBytes() {
+    @Override
+    public long getSizeBytes() {
         return appender.getSizeBytes() + effects.getLength();
     }
 
-    void flushIfFull() throws IOException {
+    @Override
+    public void flushIfFull() throws IOException {
         if (effects.getLength() >= FULL_BATCH_BYTES) {
             flushBatch();
         }
     }
 
-    /** Writes and syncs the remaining effects. */
-    FileEntry finishFile() throws IOException {
+    @Override
+    public FileEntry finishFile() throws IOException {
         flushBatch();
         return new FileEntry(name, appender.getDigest());
     }

@@ -2,13 +2,8 @@ package io.hotshard.cluster.backup;
 
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
-import io.hotshard.engine.batch.ShardCounters;
-import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.history.Histories;
-import io.hotshard.engine.move.CutOwnership;
 import io.hotshard.protocol.HistoryPosition;
-import io.hotshard.protocol.ShardRange;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -68,52 +63,13 @@ final class Cut {
         return dependenciesByShardId.keySet();
     }
 
-    void settleLoans() throws IOException {
-        for (ShardCopy owner : copies) {
-            for (ShardCopy borrower : copies) {
-                owner.getImage().settleLoans(borrower.getImage());
-            }
-        }
-    }
-
-    List<ShardRange> findOwners() throws IOException {
-        CutOwnership ownership = new CutOwnership();
-        for (ShardCopy copy : copies) {
-            ownership.addClaims(getBarrier(copy).claims());
-            ownership.addStoredClaims(copy.getImage().getSystemRows());
-        }
-        List<ShardRange> ranges = ownership.createRangeMap().getRanges();
-        for (ShardRange range : ranges) {
-            if (!barriersByShardId.containsKey(range.shardId())) {
-                throw new IOException("no shard of the backup owns " + range + "; see 'hotshard status'");
-            }
-        }
-        return ranges;
-    }
-
-    ShardCounters mergeCounters() {
-        TimeBounds bounds = mergeTimeBounds();
+    List<BackupPublisher.CutShard> listShards() {
         return copies.stream()
-                .map(copy -> ShardMetadata.readCounters(
-                        copy.getImage().getSystemRows(), getBarrier(copy).idOriginMs()))
-                .reduce(
-                        new ShardCounters(bounds.timeMs(), bounds.expiryFloorMs(), 0, Long.MAX_VALUE),
-                        ShardCounters::mergeWith);
-    }
-
-    long findLastScheduledCallId() {
-        return copies.stream()
-                .mapToLong(copy ->
-                        ShardMetadata.readLastScheduledCallId(copy.getImage().getSystemRows()))
-                .max()
-                .orElse(0);
-    }
-
-    TimeBounds mergeTimeBounds() {
-        return copies.stream()
-                .map(copy -> ShardMetadata.readTimeBounds(copy.getImage().getSystemRows()))
-                .reduce(TimeBounds::mergeWith)
-                .orElseThrow();
+                .map(copy -> new BackupPublisher.CutShard(
+                        copy.getImage(),
+                        getBarrier(copy).claims(),
+                        getBarrier(copy).idOriginMs()))
+                .toList();
     }
 
     private Map<Integer, HistoryPosition> collectDependencies() {

@@ -14,7 +14,7 @@ import io.hotshard.storage.files.BlockChecksum;
  * checksum:4 version:4 value                 the checksum is the CRC32C of all later bytes
  * </pre>
  */
-final class Envelope {
+public final class Envelope {
     /** Also the version of {@link BatchFile}, and of the way in which {@link RestoreStream} divides it into chunks. */
     private static final int VERSION = 3;
 
@@ -23,7 +23,7 @@ final class Envelope {
 
     private Envelope() {}
 
-    static <T> byte[] encodeValue(Codec<T> codec, T value) {
+    public static <T> byte[] encodeValue(Codec<T> codec, T value) {
         ByteWriter writer = new ByteWriter();
         int checksumOffset = writer.reserveBytes(Integer.BYTES);
         writer.writeInt(VERSION);
@@ -32,7 +32,7 @@ final class Envelope {
         return writer.toByteArray();
     }
 
-    static <T> T decodeValue(Codec<T> codec, byte[] bytes, String dataName) {
+    public static <T> T decodeValue(Codec<T> codec, byte[] bytes, String dataName) {
         readVersion(bytes, dataName);
         return codec.decode(new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
     }

@@ -3,6 +3,7 @@ package io.hotshard.cluster.backup;
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
 import io.hotshard.cluster.backup.BackupMessage.CancelRestore;
+import io.hotshard.cluster.backup.BackupMessage.CompleteSource;
 import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
@@ -16,9 +17,12 @@ import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
 import io.hotshard.engine.LeaderAccess;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.context.WriteLimits;
+import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.engine.move.ShardRestore;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.storage.checkpoint.ShardStore;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -27,11 +31,13 @@ import org.jspecify.annotations.Nullable;
 /** Executes each {@link LeaderRequest}, and withholds its reply until the state that it reflects has committed. */
 final class LeaderRequests {
     private final ShardEngine engine;
+    private final ShardStore store;
     private final WriteLimits limits;
     /** In the order of their commits. */
     private final ArrayDeque<Consumer<BackupMessage>> uncommittedRequests = new ArrayDeque<>();
 
-    LeaderRequests(ShardEngine engine, WriteLimits limits) {
+    LeaderRequests(ShardEngine engine, ShardStore store, WriteLimits limits) {
+        this.store = store;
         this.engine = engine;
         this.limits = limits;
     }
@@ -54,6 +60,8 @@ final class LeaderRequests {
         }
         RestoreStatus status =
                 request instanceof GetBarrier ? null : leader.restore().getStatus();
+        HistoryPosition position = StoredHistory.readPosition(store.getRows());
+        long timeMs = leader.metadata().getTimeMs();
         uncommittedRequests.add(onReply);
         leader.afterCommit()
                 .accept(() -> uncommittedRequests
@@ -63,7 +71,9 @@ final class LeaderRequests {
                                         ? new Barrier(
                                                 engine.getReplica().getCommitIndex(),
                                                 leader.claims(),
-                                                leader.idOriginMs())
+                                                leader.idOriginMs(),
+                                                position,
+                                                timeMs)
                                         : new RestoreReply(status)));
     }
 
@@ -87,6 +97,7 @@ final class LeaderRequests {
             case CancelRestore cancel -> restore.cancelRestore(cancel.backupId());
             case MoveRange move -> restore.moveRange(move.backupId(), move.range(), leader.nowNs());
             case PinRanges pin -> restore.pinRanges(pin.backupId());
+            case CompleteSource complete -> restore.completeSource(complete.backupId(), complete.sourceShardId());
             case FinishRestore finish ->
                 restore.finishRestore(
                         finish.backupId(), finish.counters(), finish.timeBounds(), finish.lastScheduledCallId());

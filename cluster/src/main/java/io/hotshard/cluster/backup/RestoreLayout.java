@@ -29,11 +29,8 @@ final class RestoreLayout {
 
     RestoreLayout(BackupManifest manifest) {
         owners = new RangeMap(manifest.owners());
-        sizesByShardId = manifest.shards().stream()
-                .collect(Collectors.toMap(
-                        ShardFiles::shardId,
-                        files -> files.scan().digest().sizeBytes()
-                                + files.changes().digest().sizeBytes()));
+        sizesByShardId =
+                manifest.shards().stream().collect(Collectors.toMap(ShardFiles::shardId, manifest::getShardBytes));
         generalShardIds = manifest.owners().stream()
                 .filter(range -> range.firstHash() != range.lastHash())
                 .map(ShardRange::shardId)

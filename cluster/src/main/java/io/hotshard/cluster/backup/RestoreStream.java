@@ -1,6 +1,5 @@
 package io.hotshard.cluster.backup;
 
-import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.cluster.backup.BackupMessage.ChunkReply;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
@@ -12,7 +11,6 @@ import io.hotshard.engine.request.HomeRecordRestorer;
 import io.hotshard.protocol.RangeMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -62,13 +60,13 @@ final class RestoreStream {
     void loadShard(LongConsumer counter) throws IOException {
         EffectSink chunks = new HomeRecordRestorer((partitionHash, _) -> openChunk(partitionHash));
         EffectRouter router = (partitionHash, _) -> backup.isOwner(source, partitionHash) ? chunks : null;
-        for (FileEntry file : List.of(source.scan(), source.changes())) {
-            backup.readBatches(file, batch -> {
-                BatchFormat.applyBatch(batch, router);
-                sendChunks();
-                counter.accept(batch.length);
-            });
-        }
+        TaskRunner.Task<byte[]> loader = batch -> {
+            BatchFormat.applyBatch(batch, router);
+            sendChunks();
+            counter.accept(batch.length);
+        };
+        backup.readScan(source, loader);
+        backup.readChanges(source, loader);
         destinationsByShardId.values().forEach(Destination::closeChunk);
         sendChunks();
     }

@@ -1,7 +1,9 @@
 package io.hotshard.cluster.backup;
 
+import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
 import io.hotshard.cluster.backup.BackupMessage.CancelRestore;
+import io.hotshard.cluster.backup.BackupMessage.CompleteSource;
 import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
 import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
@@ -14,9 +16,12 @@ import io.hotshard.engine.move.RestoreStatus.Phase;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.Slice;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -32,6 +37,11 @@ public final class Restorer {
             super("another restore command has already loaded the cluster");
         }
     }
+
+    /** The first slice can have to create shards, and to deploy the application. */
+    private static final int PREPARATION_TIMEOUT_FACTOR = 10;
+
+    private static final long PREPARATION_POLL_INTERVAL_NS = 200_000_000;
 
     private final BackupEnvironment environment;
     private final Backup backup;
@@ -88,16 +98,33 @@ public final class Restorer {
         if (isRestored()) {
             throw new IOException("the cluster is not empty: it already has the data of this backup");
         }
+        restoreSlice(Slice.ALL, preparation, progress);
+    }
+
+    /**
+     * Loads the backup's shards of slice. Slice 0 prepares the cluster as {@link #restoreCluster} does, and the others wait
+     * for that. Returns the backup's shards that other slices have yet to load. If there are none, the cluster serves.
+     */
+    public List<Integer> restoreSlice(Slice slice, TaskRunner.Task<Backup> preparation, Progress progress)
+            throws IOException {
+        if (slice.index() > 0) {
+            waitForPreparation(slice);
+        } else {
+            askAllShards(new GetRestoreStatus());
+        }
         // A shard resumes only after all have been loaded.
         boolean needsLoading = !hasShardInPhase(Phase.RESTORED) && beginRestore();
         try {
-            if (needsLoading) {
+            if (needsLoading && slice.index() == 0) {
                 preparation.run(backup);
-                loadShards(progress);
             }
-            BackupManifest manifest = backup.getManifest();
-            askAllShards(new FinishRestore(
-                    backupId, manifest.counters(), manifest.timeBounds(), manifest.getLastScheduledCallId()));
+            List<Integer> pendingShardIds = needsLoading ? loadShards(slice, progress) : List.of();
+            if (pendingShardIds.isEmpty()) {
+                BackupManifest manifest = backup.getManifest();
+                askAllShards(new FinishRestore(
+                        backupId, manifest.counters(), manifest.timeBounds(), manifest.getLastScheduledCallId()));
+            }
+            return pendingShardIds;
         } catch (AlreadyLoadedException e) {
             throw e;
         } catch (IOException e) {
@@ -105,16 +132,48 @@ public final class Restorer {
         }
     }
 
-    private void loadShards(Progress progress) throws IOException {
+    /** Only a process that has prepared the cluster pins the first ranges. */
+    private void waitForPreparation(Slice slice) throws IOException {
+        new ShardClient(environment, PREPARATION_TIMEOUT_FACTOR * options.timeoutNs())
+                .retryUntilTimeout("the cluster", () -> {
+                    client.refreshState();
+                    askAllShards(new GetRestoreStatus());
+                    if (statusesByShardId.values().stream()
+                            .noneMatch(status -> status.hasChunks() || status.phase() == Phase.HAS_DATA)) {
+                        environment.sleepFor(PREPARATION_POLL_INTERVAL_NS);
+                        throw new IOException("slice 0/" + slice.count() + " has yet to prepare it");
+                    }
+                    return slice;
+                });
+        // Slice 0 can have added shards since the last attempt's state.
+        client.refreshState();
+    }
+
+    /** Returns the backup's shards that no process has completed. */
+    private List<Integer> loadShards(Slice slice, Progress progress) throws IOException {
         RangeMap owners = pinRanges();
         if (hasShardInPhase(Phase.RESTORED)) {
-            return;
+            return List.of();
         }
-        LongConsumer counter = progress.createCounter(
-                Progress.Step.LOADING, backup.getManifest().getSizeBytes());
-        environment.runTasks(
-                backup.getManifest().shards(),
-                shard -> new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter));
+        BackupManifest manifest = backup.getManifest();
+        int coordinatorShardId = Collections.min(statusesByShardId.keySet());
+        List<Integer> completedShardIds = Objects.requireNonNull(statusesByShardId.get(coordinatorShardId))
+                .completedSourceShardIds();
+        LongConsumer counter = progress.createCounter(Progress.Step.LOADING, manifest.getShardBytes(slice));
+        environment.runTasks(manifest.listShards(slice), shard -> {
+            if (completedShardIds.contains(shard.shardId())) {
+                counter.accept(manifest.getShardBytes(shard));
+            } else {
+                new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter);
+                client.askLeader(coordinatorShardId, new CompleteSource(backupId, shard.shardId()), RestoreReply.class);
+            }
+        });
+        RestoreStatus status = client.askLeader(coordinatorShardId, new GetRestoreStatus(), RestoreReply.class)
+                .status();
+        return manifest.shards().stream()
+                .map(ShardFiles::shardId)
+                .filter(shardId -> !status.completedSourceShardIds().contains(shardId))
+                .toList();
     }
 
     /** Returns the ranges of the loading shards, once no concurrent restore can move them any more. */

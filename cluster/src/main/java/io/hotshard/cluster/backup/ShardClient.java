@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** Sends requests to replicas and leaders, and retries. Methods block. Thread-safe. */
-final class ShardClient {
+public final class ShardClient {
     static final long RETRY_DELAY_NS = 20_000_000;
     private static final long MAX_DIRECTORY_AGE_NS = 1_000_000_000;
 
@@ -24,7 +24,7 @@ final class ShardClient {
     private static final long MIN_LOGGED_WAIT_NS = 2_000_000_000;
 
     @FunctionalInterface
-    interface Attempt<T> {
+    public interface Attempt<T> {
         T run() throws IOException;
     }
 
@@ -36,28 +36,32 @@ final class ShardClient {
     private volatile ClusterState state;
     private long directoryFetchedNs;
 
-    ShardClient(BackupEnvironment environment, long timeoutNs) throws IOException {
+    public ShardClient(BackupEnvironment environment, long timeoutNs) throws IOException {
         this.environment = environment;
         this.timeoutNs = timeoutNs;
         this.state = environment.fetchState();
         this.directoryFetchedNs = environment.getMonotonicNs();
     }
 
-    Directory getDirectory() {
+    public Directory getDirectory() {
         return state.getDirectory();
     }
 
-    ClusterState getState() {
+    public ClusterState getState() {
         return state;
     }
 
-    synchronized void refreshState() throws IOException {
+    public synchronized void refreshState() throws IOException {
         state = environment.fetchState();
         directoryFetchedNs = environment.getMonotonicNs();
     }
 
+    public void setState(ClusterState newState) {
+        state = newState;
+    }
+
     /** Returns no nodes for a shard that is newer than the directory, or whose creation was abandoned. */
-    List<Integer> getReplicaNodeIds(int shardId) {
+    public List<Integer> getReplicaNodeIds(int shardId) {
         Directory current = getDirectory();
         return shardId < current.getShardCount() ? current.getReplicaNodeIds(shardId) : List.of();
     }
@@ -83,7 +87,7 @@ final class ShardClient {
     }
 
     /** Repeats attempt while it throws IOException. subject names what it waits for. */
-    <T> T retryUntilTimeout(String subject, Attempt<T> attempt) throws IOException {
+    public <T> T retryUntilTimeout(String subject, Attempt<T> attempt) throws IOException {
         long startNs = environment.getMonotonicNs();
         for (boolean isRetry = false; ; isRetry = true) {
             try {
@@ -107,7 +111,8 @@ final class ShardClient {
         }
     }
 
-    private <R extends BackupMessage> R askReplicasInTurn(int shardId, LeaderRequest request, Class<R> replyType)
+    /** Like {@link #askLeader}, but asks each replica only once. */
+    public <R extends BackupMessage> R askReplicasInTurn(int shardId, LeaderRequest request, Class<R> replyType)
             throws IOException {
         List<Integer> nodeIds = new ArrayList<>(getReplicaNodeIds(shardId));
         Collections.rotate(nodeIds, -Math.max(0, nodeIds.indexOf(leaderNodeIdsByShardId.get(shardId))));

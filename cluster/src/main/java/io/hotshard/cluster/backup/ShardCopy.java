@@ -8,7 +8,6 @@ import io.hotshard.cluster.backup.BackupMessage.ReadLog;
 import io.hotshard.cluster.backup.BackupMessage.ReadScan;
 import io.hotshard.cluster.backup.BackupMessage.ScanChunk;
 import io.hotshard.cluster.backup.BackupMessage.SessionStart;
-import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.LogEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -16,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fills a {@link ShardImage} from a {@link BackupSession}. A failure of that replica ends it. One thread at a time. */
-final class ShardCopy {
+public final class ShardCopy {
     /** A follower that gains no entry for this long, although its leader has more, is cut off. */
     private static final long STALL_TIMEOUT_NS = 5_000_000_000L;
 
@@ -36,10 +35,10 @@ final class ShardCopy {
     private long sourceCommitIndex;
     private @Nullable String failure;
 
-    ShardCopy(
+    public ShardCopy(
             BackupEnvironment environment,
             ShardClient client,
-            FileSystem files,
+            BatchOutput.Factory outputs,
             int shardId,
             int nodeId,
             long sessionId,
@@ -53,28 +52,28 @@ final class ShardCopy {
         this.chunkBytes = chunkBytes;
         SessionStart start = client.askReplica(nodeId, shardId, new OpenSession(sessionId), SessionStart.class);
         this.expectedRowCount = start.rowCount();
-        this.image = new ShardImage(files, shardId, start.position());
+        this.image = new ShardImage(outputs, shardId, start.position());
     }
 
     int getShardId() {
         return shardId;
     }
 
-    int getNodeId() {
+    public int getNodeId() {
         return nodeId;
     }
 
-    ShardImage getImage() {
+    public ShardImage getImage() {
         return image;
     }
 
     /** Returns why the replica can serve this copy no longer, or null. */
     @Nullable
-    String getFailure() {
+    public String getFailure() {
         return failure;
     }
 
-    boolean isScanning() {
+    public boolean isScanning() {
         return failure == null && !image.isScanned();
     }
 
@@ -87,7 +86,7 @@ final class ShardCopy {
     }
 
     /** Returns the size of the chunk. */
-    int copyScanChunk() throws IOException {
+    public int copyScanChunk() throws IOException {
         ScanChunk chunk = askSource(new ReadScan(sessionId, nextSequence++, chunkBytes), ScanChunk.class);
         if (chunk == null) {
             return 0;
@@ -98,14 +97,14 @@ final class ShardCopy {
     }
 
     /** Copies the entries that the replica has committed by now. */
-    void copyCommittedLog() throws IOException {
+    public void copyCommittedLog() throws IOException {
         fetchEntries();
         long endIndex = sourceCommitIndex;
         copyLogUntil(() -> image.getIndex() >= endIndex);
     }
 
     /** Adds one entry at a time until condition holds or the replica fails. */
-    void copyLogUntil(BooleanSupplier condition) throws IOException {
+    public void copyLogUntil(BooleanSupplier condition) throws IOException {
         long progressNs = environment.getMonotonicNs();
         while (failure == null && !condition.getAsBoolean()) {
             if (!fetchedEntries.isEmpty() || fetchEntries()) {
@@ -120,7 +119,7 @@ final class ShardCopy {
     }
 
     /** Ends the session, which otherwise times out. */
-    void closeSession() {
+    public void closeSession() {
         askSource(new CloseSession(sessionId), Done.class);
     }
 

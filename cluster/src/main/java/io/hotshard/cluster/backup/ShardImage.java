@@ -19,35 +19,47 @@ import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 
 /**
  * One shard's state as a backup receives it. Application rows and results go to files. System rows stay in memory, where
  * they determine the cut; of those, the files get only the scheduled calls. One thread at a time.
  */
-final class ShardImage implements AutoCloseable {
+public final class ShardImage implements AutoCloseable {
     private final int shardId;
     private final RowStore systemRows = new OffHeapRowStore();
     private final EffectSink systemSink = new RowStoreSink(systemRows);
-    private final BatchFile scanFile;
-    private final BatchFile changeFile;
+    private final BatchOutput scanFile;
+    private final BatchOutput changeFile;
 
     private LogPosition position;
     private boolean isScanned;
 
-    ShardImage(FileSystem files, int shardId, LogPosition startPosition) {
+    ShardImage(BatchOutput.Factory outputs, int shardId, LogPosition startPosition) {
         this.shardId = shardId;
-        this.scanFile = new BatchFile(files, "shard-" + shardId + ".scan");
-        this.changeFile = new BatchFile(files, "shard-" + shardId + ".changes");
+        this.scanFile = outputs.createOutput("shard-" + shardId + ".scan");
+        this.changeFile = outputs.createOutput("shard-" + shardId + ".changes");
         this.position = startPosition;
     }
 
+    /** Returns an image without application rows, whose system rows are the result of systemBatches. */
+    public static ShardImage createFromSystemRows(FileSystem files, int shardId, List<byte[]> systemBatches) {
+        ShardImage image = new ShardImage(name -> new BatchFile(files, name), shardId, new LogPosition(0, 0));
+        systemBatches.forEach(batch -> BatchFormat.applyBatch(batch, image.systemSink));
+        return image;
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
     /** Returns the index of the last log entry that the image includes. */
-    long getIndex() {
+    public long getIndex() {
         return position.index();
     }
 
-    boolean isScanned() {
+    public boolean isScanned() {
         return isScanned;
     }
 
@@ -60,7 +72,7 @@ final class ShardImage implements AutoCloseable {
     }
 
     /** Returns rows that are exact once the image includes a barrier from after its scan. */
-    RowStore getSystemRows() {
+    public RowStore getSystemRows() {
         return systemRows;
     }
 
@@ -94,7 +106,7 @@ final class ShardImage implements AutoCloseable {
         changeFile.flushIfFull();
     }
 
-    ShardFiles finishFiles() throws IOException {
+    public ShardFiles finishFiles() throws IOException {
         try {
             systemRows.scanPartition(
                     SystemTables.PARTITION_HASH,
@@ -124,11 +136,12 @@ final class ShardImage implements AutoCloseable {
         }
     }
 
-    private void addBatch(byte[] batch, BatchFile file) throws IOException {
-        EffectRouter router = new EffectRouter() {
+    /** Returns a sink that passes application rows and results to dataSink, and system rows to systemRouter. */
+    public static EffectSink createRouter(EffectSink dataSink, EffectRouter systemRouter) {
+        return new EffectRouter() {
             @Override
             public EffectSink selectSink(long partitionHash, int tableId) {
-                return SystemTables.isSystemTable(tableId) ? systemSink : file.getSink();
+                return SystemTables.isSystemTable(tableId) ? systemRouter : dataSink;
             }
 
             // The image of a moved range serves only the recovery of this cluster.
@@ -136,11 +149,14 @@ final class ShardImage implements AutoCloseable {
             public void addResult(
                     long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
                 if (!ImagePart.isPart(requestIdHigh)) {
-                    file.getSink().addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+                    dataSink.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
                 }
             }
         };
-        BatchFormat.applyBatch(batch, router);
+    }
+
+    private void addBatch(byte[] batch, BatchOutput file) throws IOException {
+        BatchFormat.applyBatch(batch, createRouter(file.getSink(), (_, _) -> systemSink));
         file.flushIfFull();
     }
 }

@@ -12,7 +12,10 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Chooses the replica from which each shard is copied, and limits what each node serves. Thread-safe. */
-final class SourceSelector {
+public final class SourceSelector {
+    /** Above this rate of changes the cluster is busy, and scans are paced. A checkpoint has the same threshold. */
+    public static final long MAX_QUIET_BYTES_PER_SECOND = 1_000_000;
+
     /** What one node scans while the cluster is busy. journal/design/backup.md has its effect on a sale. */
     private static final long PACED_BYTES_PER_SECOND = 16L << 20;
     /** Serving one scan counts as much as executing this many calls, when nodes are compared. */
@@ -23,12 +26,12 @@ final class SourceSelector {
     private final ShardClient client;
     private final Map<Integer, Integer> scanningNodeIdsByShardId = new TreeMap<>();
 
-    SourceSelector(ShardClient client) {
+    public SourceSelector(ShardClient client) {
         this.client = client;
     }
 
     /** Returns the node of the least loaded follower. It avoids failedNodeId, and then the leader. */
-    int selectSource(int shardId, int failedNodeId) throws IOException {
+    public int selectSource(int shardId, int failedNodeId) throws IOException {
         List<Candidate> candidates = new ArrayList<>();
         List<String> failures = new ArrayList<>();
         for (int nodeId : client.getReplicaNodeIds(shardId)) {
@@ -45,12 +48,12 @@ final class SourceSelector {
         return assignScan(shardId, candidates, failedNodeId);
     }
 
-    synchronized void endScan(int shardId) {
+    public synchronized void endScan(int shardId) {
         scanningNodeIdsByShardId.remove(shardId);
     }
 
     /** Returns how long a paced scan on nodeId takes for byteCount. */
-    synchronized long computePacedDurationNs(int nodeId, int byteCount) {
+    public synchronized long computePacedDurationNs(int nodeId, int byteCount) {
         return TimeUnit.SECONDS.toNanos(byteCount) / PACED_BYTES_PER_SECOND * countScans(nodeId);
     }
 

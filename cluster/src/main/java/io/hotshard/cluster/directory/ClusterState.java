@@ -127,6 +127,13 @@ public final class ClusterState {
                 && (owner.outgoingMove() == null || !owner.outgoingMove().containsHash(partitionHash));
     }
 
+    public List<String> listPartitionsIsolatedByOperator() {
+        return getDataShards().stream()
+                .filter(ShardRecord::isIsolatedByOperator)
+                .map(shard -> Objects.requireNonNull(shard.isolation()).partition())
+                .toList();
+    }
+
     public List<SettingRecord> getSettings() {
         return settings.getValues();
     }

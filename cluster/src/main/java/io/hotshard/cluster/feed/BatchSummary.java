@@ -17,18 +17,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The system rows of one batch that determine how its other effects are delivered. */
-final class BatchSummary implements EffectSink {
+public final class BatchSummary implements EffectSink {
     private final List<ShardRange> adoptedRanges = new ArrayList<>();
     private BatchCounters counters = BatchCounters.NONE;
     private @Nullable List<Claim> claims;
     private @Nullable HistoryPosition termStart;
     private HistoryPosition previousTermEnd = HistoryPosition.NONE;
 
-    BatchSummary(byte[] batch) {
+    public BatchSummary(byte[] batch) {
         BatchFormat.applyBatch(batch, this);
     }
 
-    BatchCounters getCounters() {
+    public BatchCounters getCounters() {
         return counters;
     }
 
@@ -40,14 +40,16 @@ final class BatchSummary implements EffectSink {
 
     /** Returns false if the batch does not directly follow cursor, or if a recovery replaces the range's history in it. */
     boolean continuesHistory(RangeCursor cursor) {
-        return (termStart == null
-                        || termStart.isInSameTerm(cursor.position())
-                        || previousTermEnd.equals(cursor.position()))
-                && !cursor.range().overlapsAny(adoptedRanges);
+        return followsPosition(cursor.position()) && !cursor.range().overlapsAny(adoptedRanges);
+    }
+
+    /** Returns false if the batch starts a term whose predecessor has not ended at previous. */
+    public boolean followsPosition(HistoryPosition previous) {
+        return termStart == null || termStart.isInSameTerm(previous) || previousTermEnd.equals(previous);
     }
 
     /** Returns the batch's position, given that of its predecessor. */
-    HistoryPosition getPosition(HistoryPosition previous) {
+    public HistoryPosition getPosition(HistoryPosition previous) {
         return Objects.requireNonNullElse(termStart, previous).withLastId(counters.lastId());
     }
 

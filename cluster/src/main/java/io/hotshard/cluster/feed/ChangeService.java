@@ -71,6 +71,10 @@ public final class ChangeService {
         return deadlineNs;
     }
 
+    public ChangeSource getSource() {
+        return source;
+    }
+
     public FeedStatus getStatus() {
         return new FeedStatus(
                 source.lag.getPageCount(),

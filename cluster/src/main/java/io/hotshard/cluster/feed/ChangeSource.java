@@ -10,7 +10,6 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
-import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SourceCost;
 import io.hotshard.replication.Replica;
@@ -23,7 +22,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one replica can continue a consumer's cursors. Shard thread only. */
-final class ChangeSource {
+public final class ChangeSource {
     final int shardId;
     final Replica replica;
     final LogReader log;
@@ -43,6 +42,10 @@ final class ChangeSource {
         this.nodeCallsPerSecond = nodeCallsPerSecond;
     }
 
+    public LogReader getLog() {
+        return log;
+    }
+
     SourceCost getCost() {
         if (nodeCallsPerSecond.getAsLong() >= ControlOptions.DEFAULT_HOT_CALLS_PER_SECOND) {
             return SourceCost.HOT_NODE;
@@ -50,9 +53,9 @@ final class ChangeSource {
         return replica.getLeaderNodeId() == nodeId ? SourceCost.LEADER : SourceCost.FOLLOWER;
     }
 
-    /** Returns why this replica cannot serve request now, or null. Its rows are then consistent. */
+    /** Returns why this replica cannot continue cursors now, or null. Its rows are then consistent. */
     @Nullable
-    CallError findError(ChangeMessage.Read request) {
+    public CallError findError(List<RangeCursor> cursors, SourceCost maxCost) {
         ReplicaStatus status = replica.getStatus();
         if (!status.verified() || status.leaderNodeId() == Frames.NO_NODE) {
             return createRefusal("has no leader, or has yet to catch up");
@@ -61,13 +64,13 @@ final class ChangeSource {
                 || status.appliedIndex() < store.getCheckpointEndPosition().index()) {
             return createRefusal("has yet to replay the log through its checkpoint's end");
         }
-        for (RangeCursor cursor : locateArrivals(request.ranges())) {
+        for (RangeCursor cursor : locateArrivals(cursors)) {
             CallError error = findCursorError(cursor);
             if (error != null) {
                 return error;
             }
         }
-        return getCost().compareTo(request.maxCost()) > 0 ? createRefusal("has sourceCost=" + getCost()) : null;
+        return getCost().compareTo(maxCost) > 0 ? createRefusal("has sourceCost=" + getCost()) : null;
     }
 
     /** Gives each cursor with a handoff the position before its activation batch, if this replica has applied that. */

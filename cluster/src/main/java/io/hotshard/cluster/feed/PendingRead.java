@@ -69,7 +69,7 @@ final class PendingRead {
             return deadlineNs;
         }
         CallError error = connection.isWritable()
-                ? source.findError(request)
+                ? source.findError(request.ranges(), request.maxCost())
                 : source.createRefusal("has unsent replies for this consumer");
         if (error != null) {
             isAnswered = true;

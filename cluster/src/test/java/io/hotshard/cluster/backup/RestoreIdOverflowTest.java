@@ -15,7 +15,8 @@ final class RestoreIdOverflowTest {
     void refusesBackupOfLastEpochBeforeContactingCluster() {
         ShardCounters counters = new ShardCounters(0, 0, (long) IdEpochs.MAX_EPOCH << 53, 0);
         List<ShardRange> owners = List.of(new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 0));
-        Backup backup = new Backup(null, new BackupManifest(1, counters, owners, List.of(), List.of(), null, null));
+        Backup backup = new Backup(
+                null, new BackupManifest(1, counters, owners, List.of(), List.of(), null, null, null), null, null);
 
         IOException refusal = assertThrows(IOException.class, () -> new Restorer(null, backup, null));
 

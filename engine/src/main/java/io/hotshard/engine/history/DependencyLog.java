@@ -38,12 +38,16 @@ final class DependencyLog {
         Map<Integer, HistoryPosition> positions = new TreeMap<>();
         rows.scanPartition(
                 SystemTables.PARTITION_HASH, SystemTables.DEPENDENCIES, 0, 0, (_, _, _, _, value, length) -> {
-                    for (ByteReader reader = new ByteReader(value, 0, length); reader.hasRemaining(); ) {
-                        positions.put(reader.readVarInt(), HistoryPosition.decode(reader));
-                    }
+                    decodeRow(new ByteReader(value, 0, length), positions);
                     return true;
                 });
         return positions;
+    }
+
+    static void decodeRow(ByteReader value, Map<Integer, HistoryPosition> positionsByShardId) {
+        while (value.hasRemaining()) {
+            positionsByShardId.put(value.readVarInt(), HistoryPosition.decode(value));
+        }
     }
 
     void logChanges(Collection<? extends Peer> changedPeers, Collection<? extends Peer> allPeers) {

@@ -7,6 +7,7 @@ import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
+import java.util.Map;
 
 /** Reads what {@link LocalHistory} has logged, on any replica. */
 public final class StoredHistory {
@@ -36,6 +37,11 @@ public final class StoredHistory {
     /** Returns whether a row holds the position of the batch before the one that writes it. */
     public static boolean isTermEndRow(int tableId, long firstKey) {
         return tableId == SystemTables.HISTORY && firstKey == RowKind.TERM_END.ordinal();
+    }
+
+    /** Adds the positions in a row of the DEPENDENCIES table to positionsByShardId. */
+    public static void decodeDependencies(ByteReader value, Map<Integer, HistoryPosition> positionsByShardId) {
+        DependencyLog.decodeRow(value, positionsByShardId);
     }
 
     private static HistoryPosition readRow(RowStore rows, RowKind kind, long key) {

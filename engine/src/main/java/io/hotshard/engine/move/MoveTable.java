@@ -82,6 +82,9 @@ public final class MoveTable {
     /** The latest moves that this shard has activated, newest first. */
     record Arrivals(List<StoredMoves.Arrival> arrivals) {}
 
+    /** The shards of that backup whose chunks have committed on all shards. One shard logs them for the cluster. */
+    record CompletedSources(List<Integer> shardIds) {}
+
     /** A record type's index is its row's first key. */
     private static final List<Class<?>> RECORD_TYPES = List.of(
             Ranges.class,
@@ -101,7 +104,8 @@ public final class MoveTable {
             AdoptedClaims.class,
             PartialImage.class,
             LostArrivals.class,
-            Arrivals.class);
+            Arrivals.class,
+            CompletedSources.class);
 
     private final EffectWriter effects;
 

@@ -9,9 +9,15 @@ import java.util.List;
  * @param backupId the backup of a LOADING or RESTORED shard, or else 0
  * @param hasChunks whether the shard has pinned its ranges or loaded any data, after which none of them moves
  * @param isMoving whether the shard is giving a range away, or receiving one
+ * @param completedSourceShardIds see {@link ShardRestore#completeSource}
  */
 public record RestoreStatus(
-        Phase phase, long backupId, boolean hasChunks, boolean isMoving, List<ShardRange> ownedRanges) {
+        Phase phase,
+        long backupId,
+        boolean hasChunks,
+        boolean isMoving,
+        List<ShardRange> ownedRanges,
+        List<Integer> completedSourceShardIds) {
     public enum Phase {
         EMPTY,
         HAS_DATA,

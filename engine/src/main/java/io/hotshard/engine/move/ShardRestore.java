@@ -4,10 +4,14 @@ import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.batch.TimeBounds;
+import io.hotshard.engine.move.MoveTable.CompletedSources;
 import io.hotshard.engine.move.MoveTable.LoadedChunks;
 import io.hotshard.engine.move.MoveTable.Restore;
 import io.hotshard.engine.move.RestoreStatus.Phase;
 import io.hotshard.protocol.ShardRange;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +43,8 @@ public final class ShardRestore {
                 restore == null ? 0 : restore.backupId(),
                 restore != null && restore.hasChunks(),
                 isMoving(),
-                context.ownership().getOwnedRanges());
+                context.ownership().getOwnedRanges(),
+                readCompletedSourceShardIds());
     }
 
     /** Stops serving, if the shard is empty. It has no effect until the moves and loans in progress have ended. */
@@ -96,6 +101,15 @@ public final class ShardRestore {
         return true;
     }
 
+    /** Logs that all shards have committed their chunks from the backup's shard sourceShardId. */
+    public void completeSource(long backupId, int sourceShardId) {
+        if (isLoading(backupId)) {
+            Set<Integer> shardIds = new TreeSet<>(readCompletedSourceShardIds());
+            shardIds.add(sourceShardId);
+            context.table().writeRecord(CompletedSources.class, new CompletedSources(List.copyOf(shardIds)));
+        }
+    }
+
     /** Starts serving. Every shard of the cluster must have committed all its chunks. */
     public void finishRestore(
             long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds, long lastScheduledCallId) {
@@ -103,6 +117,11 @@ public final class ShardRestore {
             context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, timeBounds, lastScheduledCallId);
             writeRestore(new Restore(backupId, true, true));
         }
+    }
+
+    private List<Integer> readCompletedSourceShardIds() {
+        CompletedSources completed = context.table().readRecord(CompletedSources.class);
+        return completed == null ? List.of() : completed.shardIds();
     }
 
     private boolean tryEndMoves() {

@@ -82,6 +82,11 @@ public final class StoredMoves {
         return Stream.concat(ranges, adopted.lostArrivals().stream()).toList();
     }
 
+    /** Returns whether a system row holds the phase of a restore. */
+    public static boolean isRestoreRow(int tableId, long firstKey, ByteReader value) {
+        return MoveTable.decodeRecord(MoveTable.Restore.class, tableId, firstKey, value) != null;
+    }
+
     private static List<Arrival> readArrivals(RowStore rows) {
         Arrivals stored = MoveTable.readRecord(rows, Arrivals.class, 0);
         return stored == null ? List.of() : stored.arrivals();

@@ -22,9 +22,13 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
     private final NodeHttpClient http;
 
     public HttpBackupEnvironment(ClusterFile cluster) {
+        this(cluster, BackupRoute.REPLY_TIMEOUT);
+    }
+
+    HttpBackupEnvironment(ClusterFile cluster, Duration replyTimeout) {
         this.admin = new AdminClient(cluster);
         this.http = new NodeHttpClient(
-                cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), BackupRoute.REPLY_TIMEOUT);
+                cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), replyTimeout);
     }
 
     @Override

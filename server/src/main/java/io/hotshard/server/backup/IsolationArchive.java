@@ -2,12 +2,9 @@ package io.hotshard.server.backup;
 
 import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.Backup;
-import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.server.admin.AdminClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** The partitions that an operator had isolated at a backup, one in each line. Backups of format 1 lack them. */
@@ -16,11 +13,8 @@ public final class IsolationArchive {
 
     private IsolationArchive() {}
 
-    public static Attachment fetchAttachment(AdminClient admin) throws IOException {
-        String content = admin.getClusterState().getDataShards().stream()
-                .filter(ShardRecord::isIsolatedByOperator)
-                .map(shard -> Objects.requireNonNull(shard.isolation()).partition() + "\n")
-                .collect(Collectors.joining());
+    public static Attachment createAttachment(List<String> partitions) {
+        String content = partitions.stream().map(partition -> partition + "\n").collect(Collectors.joining());
         return () -> content.getBytes(StandardCharsets.UTF_8);
     }
 

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.SchemaComparison;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupOptions;
@@ -81,7 +82,7 @@ public final class ApplicationArchive {
     }
 
     /** Returns the attachments for a backup of cluster. Call it after the cut, since a version can run on earlier data. */
-    public static Map<String, Attachment> fetchAttachments(ClusterFile cluster) throws IOException {
+    public static ApplicationSource.ApplicationFiles fetchFiles(ClusterFile cluster) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
         Deployer.ClusterApplication application = Deployer.fetchApplication(new AdminClient(cluster));
         Deployment deployment = application.deployment();
@@ -102,7 +103,7 @@ public final class ApplicationArchive {
         for (String digest : contents.listPartDigests()) {
             attachments.put(PART_PREFIX + digest, () -> nodes.fetchPart(digest));
         }
-        return attachments;
+        return new ApplicationSource.ApplicationFiles(running.version(), attachments);
     }
 
     /** Throws ConfigurationException if cluster cannot change to the backup's application. */

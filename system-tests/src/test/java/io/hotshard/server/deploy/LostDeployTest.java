@@ -53,8 +53,7 @@ final class LostDeployTest {
                                         shard -> String.valueOf(shard.problem()).contains("lost a deploy")),
                         CounterCluster.TIMEOUT);
         assertRefusal(IOException.class, "the directory has lost", () -> deployJar(CONFLICTING));
-        assertRefusal(
-                IOException.class, "the directory has lost", () -> ApplicationArchive.fetchAttachments(cluster.file));
+        assertRefusal(IOException.class, "the directory has lost", () -> ApplicationArchive.fetchFiles(cluster.file));
         assertEquals(3, deployJar(LOST));
         cluster.waitUntilHealthy();
         assertEquals("hot", cluster.readCounter(1, 3).path("label").asText());

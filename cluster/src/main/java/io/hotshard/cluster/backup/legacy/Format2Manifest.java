@@ -23,6 +23,6 @@ public record Format2Manifest(
     public static final int VERSION = 2;
 
     public BackupManifest toManifest() {
-        return new BackupManifest(backupId, counters, owners, shards, attachments, timeBounds, null);
+        return new BackupManifest(backupId, counters, owners, shards, attachments, timeBounds, null, null);
     }
 }

@@ -1,0 +1,95 @@
+package io.hotshard.archive;
+
+import io.hotshard.cluster.archive.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** The objects of one bucket whose keys start with prefix. The server must support If-None-Match. */
+record S3ObjectStore(S3Client client, Location location, String bucket, String prefix) implements ObjectStore {
+    private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    @Override
+    public Location getLocation() {
+        return location;
+    }
+
+    @Override
+    public boolean createObject(String name, byte[] content) throws IOException {
+        try {
+            client.putObject(
+                    request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                    RequestBody.fromBytes(content));
+            return true;
+        } catch (SdkException | UncheckedIOException e) {
+            if (hasStatus(e, PRECONDITION_FAILED)) {
+                return false;
+            }
+            throw createError("create object=" + name, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readObject(String name, int offset, int maxLength) throws IOException {
+        String range = "bytes=" + offset + "-" + ((long) offset + maxLength - 1);
+        try {
+            return client.getObjectAsBytes(
+                            request -> request.bucket(bucket).key(prefix + name).range(range))
+                    .asByteArrayUnsafe();
+        } catch (NoSuchKeyException _) {
+            return null;
+        } catch (SdkException | UncheckedIOException e) {
+            if (hasStatus(e, RANGE_NOT_SATISFIABLE)) {
+                return new byte[0];
+            }
+            throw createError("read object=" + name, e);
+        }
+    }
+
+    @Override
+    public List<String> listNames(String directory) throws IOException {
+        String directoryKey = prefix + directory + "/";
+        try {
+            return client
+                    .listObjectsV2Paginator(request ->
+                            request.bucket(bucket).prefix(directoryKey).delimiter("/"))
+                    .stream()
+                    .flatMap(page -> Stream.concat(
+                            page.contents().stream().map(S3Object::key),
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                    .map(key -> key.substring(directoryKey.length()).replace("/", ""))
+                    .sorted()
+                    .toList();
+        } catch (SdkException | UncheckedIOException e) {
+            throw createError("list directory=" + directory, e);
+        }
+    }
+
+    @Override
+    public void deleteObject(String name) throws IOException {
+        try {
+            client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
+        } catch (SdkException | UncheckedIOException e) {
+            throw createError("delete object=" + name, e);
+        }
+    }
+
+    private static boolean hasStatus(RuntimeException failure, int statusCode) {
+        return failure instanceof S3Exception response && response.statusCode() == statusCode;
+    }
+
+    private IOException createError(String action, RuntimeException cause) {
+        return new IOException(
+                "cannot " + action + " in the archive " + location.uri() + ": " + cause.getMessage(), cause);
+    }
+}

@@ -1,0 +1,110 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
+import io.hotshard.cluster.archive.StreamCatalog.Chain;
+import io.hotshard.cluster.backup.Attachment;
+import io.hotshard.cluster.backup.BackupManifest;
+import io.hotshard.cluster.backup.BackupPublisher;
+import io.hotshard.cluster.backup.ShardImage;
+import io.hotshard.cluster.backup.TaskRunner;
+import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A consistent cut of the archived logs. Unlike a backup of a cluster, it cannot extend a log, whose later entries may be
+ * lost. So it limits each log to a time, and shortens the logs until they include all their dependencies.
+ */
+public final class ArchiveCut implements AutoCloseable {
+    private final ArchiveObjects objects;
+    private final ArchiveView view;
+    private final long timeMs;
+    private final Map<Integer, LogWindow> windowsByShardId = new TreeMap<>();
+    private final Map<String, LogObject> headersByName = new ConcurrentHashMap<>();
+
+    ArchiveCut(ArchiveObjects objects, ArchiveView view, long timeMs) {
+        this.objects = objects;
+        this.view = view;
+        this.timeMs = timeMs;
+        view.selectChains(timeMs)
+                .forEach(
+                        chain -> windowsByShardId.put(chain.chain().shardId(), new LogWindow(chain, this::readHeader)));
+    }
+
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    /** Returns the partitions that an operator had isolated when the archive was last written. */
+    public List<String> getIsolatedPartitions() {
+        return view.getIsolatedPartitions();
+    }
+
+    /** Writes a backup that refers to the archive's objects. files must be empty, and backupId random. */
+    public BackupManifest writeBackup(
+            FileSystem files, long backupId, Map<String, Attachment> extraAttachments, TaskRunner runner)
+            throws IOException {
+        runner.runTasks(windowsByShardId.values(), window -> window.loadEntriesBefore(timeMs));
+        shortenLogs();
+        List<BackupPublisher.CutShard> shards = new ArrayList<>();
+        try {
+            List<ArchiveReference.Shard> references = new ArrayList<>();
+            for (LogWindow window : windowsByShardId.values()) {
+                Chain chain = window.getChain();
+                references.add(window.createReference());
+                ShardImage image = ShardImage.createFromSystemRows(files, chain.shardId(), window.listSystemBatches());
+                shards.add(new BackupPublisher.CutShard(image, chain.claims(), chain.idOriginMs()));
+            }
+            long version = shards.stream()
+                    .mapToLong(shard -> BatchCounters.readFrom(shard.image().getSystemRows())
+                            .catalogVersion())
+                    .max()
+                    .orElse(0);
+            Map<String, Attachment> attachments = new TreeMap<>(extraAttachments);
+            for (ArchivedFile file : view.findApplication(version).files()) {
+                attachments.put(file.attachmentName(), () -> objects.readContent(file.objectName()));
+            }
+            ArchiveReference reference =
+                    new ArchiveReference(objects.store().getLocation(), objects.clusterId(), references);
+            BackupManifest manifest = new BackupPublisher(shards).writeFiles(files, backupId, attachments, reference);
+            manifest.publishFile(files);
+            return manifest;
+        } finally {
+            shards.forEach(shard -> shard.image().close());
+        }
+    }
+
+    @Override
+    public void close() {
+        windowsByShardId.values().forEach(LogWindow::close);
+    }
+
+    private void shortenLogs() throws IOException {
+        for (boolean hasChanged = true; hasChanged; ) {
+            hasChanged = false;
+            for (LogWindow window : windowsByShardId.values()) {
+                hasChanged |= window.dropUnmetDependencies(this::includesPosition);
+            }
+        }
+    }
+
+    private boolean includesPosition(int shardId, HistoryPosition position) {
+        LogWindow window = windowsByShardId.get(shardId);
+        return window == null ? view.isAbandoned(shardId, timeMs) : window.includesPosition(position);
+    }
+
+    private LogObject readHeader(ArchiveStream stream, long sequence) throws IOException {
+        LogObject object = headersByName.get(stream.getLogName(sequence));
+        if (object == null) {
+            object = stream.readHeader(sequence);
+            headersByName.put(object.name(), object);
+        }
+        return object;
+    }
+}

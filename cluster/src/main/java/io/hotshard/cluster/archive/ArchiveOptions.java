@@ -1,0 +1,35 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.protocol.Slice;
+
+/**
+ * The settings of an archive's worker.
+ *
+ * @param checkpointInterval the most log objects from one checkpoint to the next
+ * @param baseObjectBytes the approximate size of a base's objects
+ * @param minRenewalBytes how much log follows a smaller base before the shard gets a new one
+ * @param objectCostBytes counts toward that for each log object, since a restore reads its header
+ * @param maxLogObjectBytes once a log object has this size, each further shard adds only one chunk
+ */
+public record ArchiveOptions(
+        Slice slice,
+        long retentionMs,
+        BackupOptions backup,
+        int checkpointInterval,
+        int baseObjectBytes,
+        long minRenewalBytes,
+        long objectCostBytes,
+        long maxLogObjectBytes) {
+    public static ArchiveOptions createDefault(Slice slice, long retentionMs) {
+        return new ArchiveOptions(
+                slice,
+                retentionMs,
+                new BackupOptions(1 << 20, BackupOptions.DEFAULT.timeoutNs()),
+                20,
+                4 << 20,
+                256 << 20,
+                16 << 10,
+                64 << 20);
+    }
+}

@@ -1,0 +1,145 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.archive.ArchiveStatus.Interval;
+import io.hotshard.cluster.archive.ArchiveStream.Head;
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
+import io.hotshard.cluster.archive.StreamCatalog.Base;
+import io.hotshard.cluster.archive.StreamCatalog.Chain;
+import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
+import io.hotshard.cluster.archive.StreamCatalog.Moment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The last objects of all slices, and the times that they can restore. */
+final class ArchiveView {
+    /** A chain, with its last object and the times at which a cut can use it. */
+    record ChainView(ArchiveStream stream, Chain chain, long lastSequence, Interval interval) {}
+
+    private final List<Head> heads;
+    private final boolean hasAllSlices;
+    private final Map<Integer, List<ChainView>> chainsByShardId = new TreeMap<>();
+    private final Map<Long, Long> firstUseMsByShardId;
+    private final Map<Long, Long> abandonedMsByShardId;
+
+    ArchiveView(List<Head> heads, int sliceCount) throws IOException {
+        this.heads = heads;
+        hasAllSlices = heads.size() == sliceCount;
+        firstUseMsByShardId = mergeMoments(StreamCatalog::firstUses);
+        abandonedMsByShardId = mergeMoments(StreamCatalog::abandonments);
+        for (Head head : heads) {
+            for (Chain chain : head.catalog().chains()) {
+                ChainEnd end = chain.end() != null
+                        ? chain.end()
+                        : new ChainEnd(
+                                head.last().header().sequence(),
+                                head.last()
+                                        .getPart(chain.shardId(), chain.chainId())
+                                        .throughMs());
+                long startMs =
+                        chain.bases().stream().mapToLong(Base::timeMs).min().orElseThrow() + 1;
+                chainsByShardId
+                        .computeIfAbsent(chain.shardId(), _ -> new ArrayList<>())
+                        .add(new ChainView(
+                                head.stream(), chain, end.sequence(), new Interval(startMs, end.throughMs())));
+            }
+        }
+    }
+
+    ArchiveStatus createStatus(long nowMs) {
+        List<Interval> intervals = listIntervals();
+        List<ArchiveStatus.Deploy> deploys = mergeMoments(StreamCatalog::deploys).entrySet().stream()
+                .map(entry -> new ArchiveStatus.Deploy(entry.getKey(), entry.getValue()))
+                .toList();
+        return new ArchiveStatus(
+                intervals,
+                deploys,
+                intervals.isEmpty()
+                        ? null
+                        : Math.max(0, nowMs - intervals.getLast().endMs()));
+    }
+
+    /** Returns the times at which every shard that is in use has a chain. */
+    List<Interval> listIntervals() {
+        List<Interval> intervals = hasAllSlices ? List.of(new Interval(Long.MIN_VALUE, Long.MAX_VALUE)) : List.of();
+        for (Map.Entry<Long, Long> firstUse : firstUseMsByShardId.entrySet()) {
+            List<Interval> covered = new ArrayList<>();
+            covered.add(new Interval(Long.MIN_VALUE + 1, firstUse.getValue()));
+            chainsByShardId
+                    .getOrDefault(firstUse.getKey().intValue(), List.of())
+                    .forEach(chain -> covered.add(chain.interval()));
+            Long abandonedMs = abandonedMsByShardId.get(firstUse.getKey());
+            if (abandonedMs != null) {
+                covered.add(new Interval(abandonedMs, Long.MAX_VALUE));
+            }
+            intervals = intersectIntervals(intervals, mergeIntervals(covered));
+        }
+        // Before the first chain, only the ranges of the directory are known to be in use.
+        long firstMs = chainsByShardId.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(chain -> chain.interval().startMs())
+                .filter(startMs -> startMs > Long.MIN_VALUE + 1)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return intersectIntervals(intervals, List.of(new Interval(firstMs, Long.MAX_VALUE - 1)));
+    }
+
+    /** Returns each shard's last chain that covers timeMs. */
+    List<ChainView> selectChains(long timeMs) {
+        return chainsByShardId.values().stream()
+                .flatMap(chains -> chains.reversed().stream()
+                        .filter(chain -> chain.interval().containsTime(timeMs))
+                        .limit(1))
+                .toList();
+    }
+
+    boolean isAbandoned(int shardId, long timeMs) {
+        return abandonedMsByShardId.getOrDefault((long) shardId, Long.MAX_VALUE) <= timeMs;
+    }
+
+    /** Returns version, or if the archive has missed that, the next one. A version can run on earlier data. */
+    ArchivedApplication findApplication(long version) throws IOException {
+        return heads.stream()
+                .flatMap(head -> head.catalog().applications().stream())
+                .filter(application -> application.version() >= version)
+                .min(Comparator.comparingLong(ArchivedApplication::version))
+                .orElseThrow(() -> new IOException("the archive lacks the application of version=" + version));
+    }
+
+    List<String> getIsolatedPartitions() {
+        return heads.getFirst().catalog().isolatedPartitions();
+    }
+
+    private Map<Long, Long> mergeMoments(Function<StreamCatalog, List<Moment>> selector) {
+        return CatalogEditor.mergeMoments(heads.stream().flatMap(head -> selector.apply(head.catalog()).stream()));
+    }
+
+    private static List<Interval> mergeIntervals(List<Interval> intervals) {
+        List<Interval> merged = new ArrayList<>();
+        intervals.stream()
+                .filter(interval -> interval.startMs() <= interval.endMs())
+                .sorted(Comparator.comparingLong(Interval::startMs))
+                .forEach(interval -> {
+                    Interval previous = !merged.isEmpty() && merged.getLast().endMs() >= interval.startMs() - 1
+                            ? merged.removeLast()
+                            : interval;
+                    merged.add(new Interval(previous.startMs(), Math.max(previous.endMs(), interval.endMs())));
+                });
+        return merged;
+    }
+
+    /** Both lists must be sorted and disjoint. */
+    private static List<Interval> intersectIntervals(List<Interval> intervals, List<Interval> others) {
+        return intervals.stream()
+                .flatMap(interval -> others.stream()
+                        .map(other -> new Interval(
+                                Math.max(interval.startMs(), other.startMs()),
+                                Math.min(interval.endMs(), other.endMs()))))
+                .filter(interval -> interval.startMs() <= interval.endMs())
+                .toList();
+    }
+}

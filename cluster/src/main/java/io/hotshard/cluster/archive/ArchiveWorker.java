@@ -1,0 +1,349 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.archive.LogObject.ShardPart;
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
+import io.hotshard.cluster.archive.StreamCatalog.Base;
+import io.hotshard.cluster.archive.StreamCatalog.Chain;
+import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
+import io.hotshard.cluster.archive.StreamCatalog.Moment;
+import io.hotshard.cluster.backup.Attachment;
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.ShardClient;
+import io.hotshard.cluster.backup.SourceSelector;
+import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.RateLimitedLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Archives the shards of one slice. The caller repeats its four steps, each on a thread of its own if it likes. All state
+ * is in the archive, so after an exception from {@link #archiveLog}, a new worker continues. See journal/design/archive.md.
+ */
+public final class ArchiveWorker implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWorker.class);
+
+    /** A shard's time goes back by more than this only if it was wrong. */
+    private static final long MAX_CLOCK_ERROR_MS = 60_000;
+
+    /** Another worker of the same slice has created the object that was due. */
+    public static final class SupersededException extends IOException {
+        SupersededException(String objectName) {
+            super("another worker has written object=" + objectName);
+        }
+    }
+
+    /**
+     * What a worker uses of the outside world.
+     *
+     * @param logEnvironment should time out quickly, since an unresponsive node delays the object of all shards
+     */
+    public record Resources(
+            BackupEnvironment logEnvironment,
+            BackupEnvironment baseEnvironment,
+            ApplicationSource application,
+            LongSupplier wallTimeMs) {}
+
+    /** The last object that this worker has written. The bases that it lacks began at minPendingSequence or later. */
+    private record Written(long sequence, StreamCatalog catalog, long minPendingSequence) {}
+
+    private final Resources resources;
+    private final ArchiveOptions options;
+    private final long workerId;
+    private final ArchiveStream stream;
+    private final ShardClient logClient;
+    private final ShardClient baseClient;
+    private final BaseCopier bases;
+    private final CatalogEditor catalog;
+    private final RateLimitedLog failureLog = new RateLimitedLog(LOGGER::warn, "The archive lags");
+    private final Map<Integer, ChainTail> tailsByShardId = new TreeMap<>();
+    private final Map<Integer, LogFetcher> fetchersByShardId = new ConcurrentHashMap<>();
+    private long sequence;
+    private long checkpointSequence;
+    private long lastRoundNs;
+    private volatile boolean isBusy = true;
+    private volatile @Nullable Written written;
+
+    /** workerId must be random. */
+    public ArchiveWorker(Archive archive, Resources resources, ArchiveOptions options, long workerId)
+            throws IOException {
+        this.resources = resources;
+        this.options = options;
+        this.workerId = workerId;
+        stream = archive.getStream(options.slice().index());
+        logClient = new ShardClient(resources.logEnvironment(), options.backup().timeoutNs());
+        baseClient =
+                new ShardClient(resources.baseEnvironment(), options.backup().timeoutNs());
+        bases = new BaseCopier(resources.baseEnvironment(), baseClient, stream, options, workerId);
+        lastRoundNs = resources.logEnvironment().getMonotonicNs();
+        ArchiveStream.Head head = stream.readHead();
+        catalog = new CatalogEditor(head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog());
+        if (head != null) {
+            resumeChains(head);
+        }
+    }
+
+    /** Writes the next log object. Returns whether more entries are waiting. */
+    public boolean archiveLog() throws IOException {
+        for (int shardId = options.slice().index();
+                shardId < logClient.getDirectory().getShardCount();
+                shardId += options.slice().count()) {
+            planShard(shardId);
+        }
+        boolean isBehind = fetchEntries();
+        bases.listRequests().forEach(this::acceptBase);
+        archiveApplication();
+        writeObject();
+        return isBehind;
+    }
+
+    /** Works on the pending bases for about a second. Returns whether it can continue at once. */
+    public boolean copyBases() throws IOException {
+        return bases.advanceCopies(isBusy);
+    }
+
+    /** Learns of new shards and moved replicas. */
+    public void refreshDirectory() throws IOException {
+        logClient.refreshState();
+        baseClient.setState(logClient.getState());
+    }
+
+    /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
+    public void deleteUnusedObjects() throws IOException {
+        Written last = written;
+        // A worker that was suspended for long can have reused the number of a deleted object.
+        if (last != null
+                && stream.findLastSequence() <= Objects.requireNonNull(written).sequence() + 1) {
+            stream.deleteUnusedObjects(last.catalog(), last.minPendingSequence(), resources.baseEnvironment());
+        }
+    }
+
+    /** No step may be running. */
+    @Override
+    public void close() {
+        tailsByShardId.values().forEach(ChainTail::close);
+        bases.close();
+    }
+
+    /** Every cut needs the shards that have ranges. It needs any other from the time that a shard depends on it. */
+    private static StreamCatalog createFirstCatalog(Directory directory) {
+        List<Moment> firstUses = directory.getRangeMap().getRanges().stream()
+                .map(range -> new Moment(range.shardId(), Long.MIN_VALUE))
+                .toList();
+        return new StreamCatalog(
+                directory.getShardCount(), 0, List.of(), firstUses, List.of(), List.of(), List.of(), List.of());
+    }
+
+    private void resumeChains(ArchiveStream.Head head) throws IOException {
+        checkpointSequence = head.checkpoint().header().sequence();
+        for (Chain chain : head.catalog().chains()) {
+            if (chain.end() == null) {
+                ShardPart part = head.checkpoint().getPart(chain.shardId(), chain.chainId());
+                tailsByShardId.put(
+                        chain.shardId(), new ChainTail(part, head.checkpoint().readSystemRows(part), catalog));
+            }
+        }
+        for (sequence = checkpointSequence + 1; sequence <= head.last().header().sequence(); sequence++) {
+            LogObject object = stream.readHeader(sequence);
+            resources.logEnvironment().runTasks(tailsByShardId.values(), tail -> tail.replayObject(object));
+        }
+    }
+
+    private void planShard(int shardId) {
+        ChainTail tail = tailsByShardId.get(shardId);
+        if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
+            catalog.recordAbandonment(shardId, resources.wallTimeMs().getAsLong());
+            bases.endRequest(shardId);
+            if (tail != null) {
+                tail.endChain("the shard was abandoned");
+            }
+        } else if (tail == null && catalog.isNewShard(shardId)) {
+            Base emptyBase =
+                    new Base(null, 0, Long.MIN_VALUE, resources.wallTimeMs().getAsLong(), sequence, 0);
+            startChain(
+                    new Chain(shardId, sequence, List.of(), Long.MAX_VALUE, List.of(emptyBase), null),
+                    new BatchFormat().takeBatch());
+        } else if (tail == null || needsRenewal(tail)) {
+            bases.requestBase(new BaseCopier.Request(
+                    shardId, sequence, checkpointSequence, tail == null ? 0 : tail.getLogBytes()));
+        }
+    }
+
+    private boolean needsRenewal(ChainTail tail) {
+        Base base = catalog.getOpenChain(tail.getShardId()).bases().getLast();
+        long replayBytes =
+                tail.getLogBytes() - base.logBytes() + (sequence - base.logSequence()) * options.objectCostBytes();
+        boolean isBaseInFuture = base.timeMs() > tail.getThroughMs() + MAX_CLOCK_ERROR_MS;
+        return isBaseInFuture || replayBytes > Math.max(options.minRenewalBytes(), base.getSizeBytes());
+    }
+
+    /** A chain's first object has no entries, so that its system rows are those of the base. */
+    private boolean fetchEntries() throws IOException {
+        BackupEnvironment environment = resources.logEnvironment();
+        AtomicLong remainingBytes = new AtomicLong(options.maxLogObjectBytes());
+        AtomicBoolean isBehind = new AtomicBoolean();
+        List<ChainTail> tails = tailsByShardId.values().stream()
+                .filter(tail -> tail.getEndReason() == null && tail.getChainId() < sequence)
+                .toList();
+        environment.runTasks(tails, tail -> {
+            LogFetcher fetcher = fetchersByShardId.computeIfAbsent(
+                    tail.getShardId(),
+                    shardId -> new LogFetcher(
+                            environment, logClient, shardId, options.backup().chunkBytes()));
+            try {
+                isBehind.compareAndSet(false, tail.fetchEntries(fetcher, logClient, remainingBytes));
+            } catch (IOException e) {
+                // Throws if the worker is stopping.
+                environment.sleepFor(0);
+                failureLog.logWarning(
+                        environment.getMonotonicNs(), () -> "shardId=" + tail.getShardId() + ": " + e.getMessage());
+            }
+        });
+        long nowNs = environment.getMonotonicNs();
+        double clusterBytes = (double) (options.maxLogObjectBytes() - remainingBytes.get())
+                * options.slice().count();
+        isBusy = clusterBytes * 1e9 > (double) SourceSelector.MAX_QUIET_BYTES_PER_SECOND * (nowNs - lastRoundNs);
+        lastRoundNs = nowNs;
+        return isBehind.get() || tails.size() < tailsByShardId.size();
+    }
+
+    /** A base starts a chain, or joins one that has reached it in the same history. */
+    private void acceptBase(BaseCopier.Request request) {
+        int shardId = request.shardId();
+        BaseCopy.Result result = bases.findResult(shardId);
+        ChainTail tail = tailsByShardId.get(shardId);
+        if (result == null || (tail != null && (tail.getEndReason() != null || tail.getIndex() < result.index()))) {
+            return;
+        }
+        bases.endRequest(shardId);
+        long nowMs = resources.wallTimeMs().getAsLong();
+        if (tail == null) {
+            Base base = new Base(result.files(), result.index(), result.timeMs(), nowMs, sequence, 0);
+            startChain(
+                    new Chain(
+                            shardId,
+                            sequence,
+                            result.barrier().claims(),
+                            result.barrier().idOriginMs(),
+                            List.of(base),
+                            null),
+                    result.systemRows());
+            LOGGER.info("shardId={} has a base of sizeBytes={}", shardId, base.getSizeBytes());
+        } else if (tail.containsPosition(result.position())) {
+            long logSequence = Math.max(request.checkpointSequence(), tail.getChainId());
+            Base base =
+                    new Base(result.files(), result.index(), result.timeMs(), nowMs, logSequence, tail.getLogBytes());
+            catalog.updateOpenChain(
+                    shardId,
+                    chain -> chain.withBases(Stream.concat(chain.bases().stream(), Stream.of(base))
+                            .toList()));
+        }
+    }
+
+    private void startChain(Chain chain, byte[] systemRows) {
+        Base base = chain.bases().getFirst();
+        ShardPart start = new ShardPart(chain.shardId(), sequence, base.index(), 0, base.timeMs(), 0, null, null);
+        catalog.addChain(chain);
+        tailsByShardId.put(chain.shardId(), new ChainTail(start, systemRows, catalog));
+    }
+
+    /** Precedes the object with the first entry of a version, since a cluster keeps only its current jar. */
+    private void archiveApplication() throws IOException {
+        long version = tailsByShardId.values().stream()
+                .mapToLong(ChainTail::getCatalogVersion)
+                .max()
+                .orElse(0);
+        if (catalog.hasApplication(version)) {
+            return;
+        }
+        catalog.addApplication(logClient.retryUntilTimeout("the application", () -> {
+            ApplicationSource.ApplicationFiles application =
+                    resources.application().fetchApplication();
+            if (application.version() < version) {
+                throw new IOException(
+                        "the directory has version=" + application.version() + ", and a shard version=" + version);
+            }
+            List<ArchivedFile> files = new ArrayList<>();
+            for (Map.Entry<String, Attachment> attachment :
+                    application.attachmentsByName().entrySet()) {
+                byte[] content = attachment.getValue().readContent();
+                String objectName = "applications/" + Blob.computeDigest(content);
+                stream.objects().writeContent(objectName, content);
+                files.add(new ArchivedFile(attachment.getKey(), objectName));
+            }
+            return new ArchivedApplication(application.version(), files);
+        }));
+    }
+
+    private void writeObject() throws IOException {
+        List<ChainTail> endedTails = tailsByShardId.values().stream()
+                .filter(tail -> tail.getEndReason() != null)
+                .toList();
+        for (ChainTail tail : endedTails) {
+            catalog.updateOpenChain(
+                    tail.getShardId(), chain -> chain.withEnd(new ChainEnd(sequence, tail.getThroughMs())));
+            LOGGER.warn(
+                    "No later time is restorable until shardId={} has a new base: {}",
+                    tail.getShardId(),
+                    tail.getEndReason());
+        }
+        List<BaseCopier.Request> requests = bases.listRequests();
+        boolean isCheckpointDue = sequence - checkpointSequence >= options.checkpointInterval();
+        if (isCheckpointDue) {
+            pruneCatalog(requests);
+        }
+        StreamCatalog nextCatalog = catalog.createCatalog(logClient.getState().listPartitionsIsolatedByOperator());
+        Written last = written;
+        boolean isCheckpoint = isCheckpointDue || last == null || !nextCatalog.equals(last.catalog());
+        checkpointSequence = isCheckpoint ? sequence : checkpointSequence;
+        String name = stream.getLogName(sequence);
+        LogObject.Builder object = new LogObject.Builder(stream.objects(), name);
+        List<ShardPart> parts = tailsByShardId.values().stream()
+                .map(tail -> tail.addBlocks(object, isCheckpoint))
+                .toList();
+        byte[] content = object.encodeObject(new LogObject.Header(
+                workerId,
+                sequence,
+                checkpointSequence,
+                parts,
+                isCheckpoint ? object.addBlock(StreamCatalog.class, nextCatalog) : null));
+        if (!logClient.retryUntilTimeout("the archive", () -> stream.objects().createObject(name, content))) {
+            throw new SupersededException(name);
+        }
+        long minPendingSequence =
+                requests.stream().mapToLong(BaseCopier.Request::startSequence).reduce(sequence + 1, Math::min);
+        written = new Written(sequence++, nextCatalog, minPendingSequence);
+        tailsByShardId.values().forEach(ChainTail::markWritten);
+        for (ChainTail tail : endedTails) {
+            tailsByShardId.remove(tail.getShardId());
+            tail.close();
+        }
+    }
+
+    /** The retention period ends at the slice's last restorable time, so neither an outage nor one wrong clock shortens it. */
+    private void pruneCatalog(List<BaseCopier.Request> requests) {
+        long endMs = tailsByShardId.values().stream()
+                .mapToLong(ChainTail::getThroughMs)
+                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+        long minPendingSequence = requests.stream()
+                .mapToLong(BaseCopier.Request::checkpointSequence)
+                .reduce(sequence, Math::min);
+        if (endMs > options.retentionMs()) {
+            catalog.pruneChains(endMs - options.retentionMs(), minPendingSequence);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.backup.BackupManifest.FileEntry;
+import io.hotshard.cluster.backup.BatchOutput;
+import io.hotshard.cluster.backup.TaskRunner;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.storage.files.FileDigest;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+
+/** Writes and reads a file of a base as numbered objects of one batch each. */
+final class BaseOutput implements BatchOutput {
+    private final ArchiveObjects objects;
+    private final String name;
+    private final int fullBatchBytes;
+    private final BatchFormat effects = new BatchFormat();
+    private final CRC32C checksum = new CRC32C();
+    private int objectCount;
+    private long sizeBytes;
+
+    BaseOutput(ArchiveObjects objects, String name, int fullBatchBytes) {
+        this.objects = objects;
+        this.name = name;
+        this.fullBatchBytes = fullBatchBytes;
+    }
+
+    /** Passes each batch of file to consumer, after verifying it. */
+    static void readBatches(ArchiveObjects objects, FileEntry file, TaskRunner.Task<byte[]> consumer)
+            throws IOException {
+        CRC32C checksum = new CRC32C();
+        long sizeBytes = 0;
+        for (int number = 0; sizeBytes < file.digest().sizeBytes(); number++) {
+            String objectName = file.name() + "-" + number;
+            byte[] batch = objects.readContent(objectName);
+            checksum.update(batch);
+            sizeBytes += batch.length;
+            if (sizeBytes >= file.digest().sizeBytes()
+                    && !file.digest().equals(new FileDigest(sizeBytes, (int) checksum.getValue()))) {
+                throw objects.createDamageError(objectName, "it and its predecessors do not have " + file.digest());
+            }
+            consumer.run(batch);
+        }
+    }
+
+    @Override
+    public EffectSink getSink() {
+        return effects;
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return sizeBytes + effects.getLength();
+    }
+
+    @Override
+    public void flushIfFull() throws IOException {
+        if (effects.getLength() >= fullBatchBytes) {
+            flushBatch();
+        }
+    }
+
+    @Override
+    public FileEntry finishFile() throws IOException {
+        if (!effects.isEmpty()) {
+            flushBatch();
+        }
+        return new FileEntry(name, new FileDigest(sizeBytes, (int) checksum.getValue()));
+    }
+
+    private void flushBatch() throws IOException {
+        byte[] batch = effects.takeBatch();
+        objects.writeContent(name + "-" + objectCount++, batch);
+        checksum.update(batch);
+        sizeBytes += batch.length;
+    }
+}

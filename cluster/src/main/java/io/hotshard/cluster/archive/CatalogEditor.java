@@ -1,0 +1,135 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
+import io.hotshard.cluster.archive.StreamCatalog.Base;
+import io.hotshard.cluster.archive.StreamCatalog.Chain;
+import io.hotshard.cluster.archive.StreamCatalog.Moment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The {@link StreamCatalog} of a worker's next object. The methods that record a time are thread-safe. */
+final class CatalogEditor {
+    private final int initialShardCount;
+    private final List<Chain> chains;
+    private final Map<Long, Long> firstUseMsByShardId;
+    private final Map<Long, Long> abandonedMsByShardId;
+    private final Map<Long, Long> deployMsByVersion;
+    private final List<ArchivedApplication> applications;
+    private long firstSequence;
+
+    CatalogEditor(StreamCatalog catalog) {
+        initialShardCount = catalog.initialShardCount();
+        firstSequence = catalog.firstSequence();
+        chains = new ArrayList<>(catalog.chains());
+        firstUseMsByShardId = mergeMoments(catalog.firstUses().stream());
+        abandonedMsByShardId = mergeMoments(catalog.abandonments().stream());
+        deployMsByVersion = mergeMoments(catalog.deploys().stream());
+        applications = new ArrayList<>(catalog.applications());
+    }
+
+    /** Returns the earliest time of each key, in a sorted and thread-safe map. */
+    static Map<Long, Long> mergeMoments(Stream<Moment> moments) {
+        return moments.collect(Collectors.toMap(Moment::key, Moment::timeMs, Math::min, ConcurrentSkipListMap::new));
+    }
+
+    StreamCatalog createCatalog(List<String> isolatedPartitions) {
+        return new StreamCatalog(
+                initialShardCount,
+                firstSequence,
+                List.copyOf(chains),
+                listMoments(firstUseMsByShardId),
+                listMoments(abandonedMsByShardId),
+                listMoments(deployMsByVersion),
+                List.copyOf(applications),
+                isolatedPartitions);
+    }
+
+    void recordUses(Collection<Integer> shardIds, long timeMs) {
+        shardIds.forEach(shardId -> firstUseMsByShardId.merge((long) shardId, timeMs, Math::min));
+    }
+
+    void recordDeploy(long version, long timeMs) {
+        deployMsByVersion.merge(version, timeMs, Math::min);
+    }
+
+    void recordAbandonment(int shardId, long timeMs) {
+        abandonedMsByShardId.putIfAbsent((long) shardId, timeMs);
+    }
+
+    /** Returns whether shardId was created after the slice's first object, and has had no chain. */
+    boolean isNewShard(int shardId) {
+        return shardId >= initialShardCount && chains.stream().noneMatch(chain -> chain.shardId() == shardId);
+    }
+
+    boolean hasApplication(long minVersion) {
+        return applications.stream().anyMatch(application -> application.version() >= minVersion);
+    }
+
+    void addApplication(ArchivedApplication application) {
+        applications.add(application);
+    }
+
+    void addChain(Chain chain) {
+        chains.add(chain);
+    }
+
+    Chain getOpenChain(int shardId) {
+        return chains.stream()
+                .filter(chain -> chain.shardId() == shardId && chain.end() == null)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void updateOpenChain(int shardId, UnaryOperator<Chain> update) {
+        Chain chain = getOpenChain(shardId);
+        chains.set(chains.indexOf(chain), update.apply(chain));
+    }
+
+    /**
+     * Drops what no cut at horizonMs or later needs. That keeps a chain's last base before horizonMs, and the log from there.
+     *
+     * @param minPendingSequence the checkpoint after which the unfinished bases need the log
+     */
+    void pruneChains(long horizonMs, long minPendingSequence) {
+        chains.removeIf(chain -> chain.end() != null && isReplaced(chain, horizonMs));
+        chains.replaceAll(chain -> {
+            List<Base> bases = chain.bases();
+            int firstIndex = 0;
+            while (firstIndex + 1 < bases.size() && isBefore(bases.get(firstIndex + 1), horizonMs)) {
+                firstIndex++;
+            }
+            return chain.withBases(List.copyOf(bases.subList(firstIndex, bases.size())));
+        });
+        firstSequence = Math.max(
+                firstSequence,
+                chains.stream()
+                        .mapToLong(chain -> chain.bases().getFirst().logSequence())
+                        .reduce(minPendingSequence, Math::min));
+    }
+
+    /** An ended chain stays until its successor is old enough, so that a long outage does not empty the archive. */
+    private boolean isReplaced(Chain chain, long horizonMs) {
+        return abandonedMsByShardId.getOrDefault((long) chain.shardId(), Long.MAX_VALUE) < horizonMs
+                || chains.stream()
+                        .anyMatch(other -> other.shardId() == chain.shardId()
+                                && other.chainId() > chain.chainId()
+                                && isBefore(other.bases().getFirst(), horizonMs));
+    }
+
+    /** Both clocks must agree, so that one wrong clock deletes nothing. */
+    private static boolean isBefore(Base base, long horizonMs) {
+        return Math.max(base.timeMs(), base.createdMs()) < horizonMs;
+    }
+
+    private static List<Moment> listMoments(Map<Long, Long> timesByKey) {
+        return timesByKey.entrySet().stream()
+                .map(entry -> new Moment(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}

@@ -1,0 +1,224 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.archive.LogObject.ShardPart;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.Barrier;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
+import io.hotshard.cluster.backup.BackupMessage.LogChunk;
+import io.hotshard.cluster.backup.BackupMessage.LogGap;
+import io.hotshard.cluster.backup.BackupMessage.Refusal;
+import io.hotshard.cluster.backup.ShardClient;
+import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.RowStoreSink;
+import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.replication.Replica;
+import io.hotshard.replication.Terms;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.rows.OffHeapRowStore;
+import io.hotshard.storage.rows.RowStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a growing {@link Chain}: its system rows, and the entries for the next log object. One thread at a time. */
+final class ChainTail implements AutoCloseable {
+    private final int shardId;
+    private final long chainId;
+    private final CatalogEditor catalog;
+    private final RowStore systemRows = new OffHeapRowStore();
+    private final List<LogEntry> unwrittenEntries = new ArrayList<>();
+    private HistoryPosition position;
+    private BatchCounters counters;
+    private long index;
+    private long throughMs;
+    private long archivedTimeMs;
+    private long logBytes;
+    private @Nullable Barrier pendingBarrier;
+    private @Nullable String endReason;
+
+    /** rowsBatch has the system rows at start.index. */
+    ChainTail(ShardPart start, byte[] rowsBatch, CatalogEditor catalog) {
+        this.shardId = start.shardId();
+        this.chainId = start.chainId();
+        this.catalog = catalog;
+        BatchFormat.applyBatch(rowsBatch, new RowStoreSink(systemRows));
+        position = StoredHistory.readPosition(systemRows);
+        counters = BatchCounters.readFrom(systemRows);
+        index = start.index();
+        throughMs = start.throughMs();
+        logBytes = start.logBytes();
+        catalog.recordUses(Histories.readDependencies(systemRows).keySet(), counters.timeMs());
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
+    long getChainId() {
+        return chainId;
+    }
+
+    long getIndex() {
+        return index;
+    }
+
+    long getLogBytes() {
+        return logBytes;
+    }
+
+    long getThroughMs() {
+        return throughMs;
+    }
+
+    long getCatalogVersion() {
+        return counters.catalogVersion();
+    }
+
+    /** Returns why no further entry can follow, or null. */
+    @Nullable
+    String getEndReason() {
+        return endReason;
+    }
+
+    void endChain(String reason) {
+        endReason = reason;
+    }
+
+    boolean containsPosition(HistoryPosition other) {
+        return StoredHistory.containsPosition(systemRows, other);
+    }
+
+    /** Applies the chain's part of the next object that is already archived. */
+    void replayObject(LogObject object) throws IOException {
+        ShardPart part = object.getPart(shardId, chainId);
+        object.readEntries(part, index).forEach(this::addEntry);
+        unwrittenEntries.clear();
+        throughMs = part.throughMs();
+    }
+
+    /**
+     * Reads at least one chunk, and more while remainingBytes is positive. Returns whether the replica has further entries.
+     * Throws if the shard is unavailable.
+     */
+    boolean fetchEntries(LogFetcher fetcher, ShardClient client, AtomicLong remainingBytes) throws IOException {
+        long startIndex = index;
+        boolean isBehind = fetchChunks(fetcher, remainingBytes);
+        if (index == startIndex && endReason == null) {
+            if (pendingBarrier != null) {
+                fetcher.replaceStalledReplica();
+            }
+            pendingBarrier = client.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
+        }
+        if (pendingBarrier != null && containsPosition(pendingBarrier.position())) {
+            throughMs = Math.max(pendingBarrier.timeMs(), counters.timeMs());
+            pendingBarrier = null;
+        } else if (index > startIndex) {
+            pendingBarrier = null;
+        }
+        return isBehind;
+    }
+
+    ShardPart addBlocks(LogObject.Builder object, boolean isCheckpoint) {
+        return new ShardPart(
+                shardId,
+                chainId,
+                index,
+                counters.timeMs(),
+                throughMs,
+                logBytes,
+                unwrittenEntries.isEmpty()
+                        ? null
+                        : object.addBlock(LogObject.Entries.class, new LogObject.Entries(unwrittenEntries)),
+                isCheckpoint
+                        ? object.addBlock(
+                                ArchiveObjects.Content.class,
+                                new ArchiveObjects.Content(SystemBatch.encodeRows(systemRows)))
+                        : null);
+    }
+
+    /** Reports that the object of the last {@link #addBlocks} is durable. */
+    void markWritten() {
+        unwrittenEntries.clear();
+        archivedTimeMs = Math.max(0, throughMs);
+    }
+
+    @Override
+    public void close() {
+        systemRows.close();
+    }
+
+    private boolean fetchChunks(LogFetcher fetcher, AtomicLong remainingBytes) throws IOException {
+        long endIndex = Long.MAX_VALUE;
+        do {
+            BackupMessage reply = fetcher.fetchEntries(index, position, archivedTimeMs);
+            if (reply instanceof LogGap gap) {
+                endChain(
+                        gap.isHistoryLost()
+                                ? "the shard has lost archived commits"
+                                : "no replica has the entries after index=" + index);
+                return false;
+            }
+            if (!(reply instanceof LogChunk chunk)) {
+                throw new IOException(((Refusal) reply).reason());
+            }
+            long startBytes = logBytes;
+            chunk.entries().forEach(this::addEntry);
+            remainingBytes.addAndGet(startBytes - logBytes);
+            endIndex = Math.min(endIndex, chunk.commitIndex());
+            if (chunk.entries().isEmpty() || endReason != null) {
+                return false;
+            }
+        } while (index < endIndex && remainingBytes.get() > 0);
+        return index < endIndex;
+    }
+
+    private void addEntry(LogEntry entry) {
+        if (endReason != null) {
+            return;
+        }
+        if (entry.index() != index + 1) {
+            throw new IllegalStateException(
+                    "index=" + entry.index() + " of shardId=" + shardId + " does not follow index=" + index);
+        }
+        if (Replica.isBatch(entry)) {
+            SystemBatch batch = SystemBatch.extractBatch(entry.payload());
+            endReason = findDiscontinuity(batch);
+            if (endReason != null) {
+                return;
+            }
+            applyBatch(batch);
+        }
+        index++;
+        logBytes += entry.payload().length;
+        unwrittenEntries.add(entry);
+    }
+
+    /** During a recovery or a restore, no cut is consistent. A base waits for its end. */
+    private @Nullable String findDiscontinuity(SystemBatch batch) {
+        if (!batch.summary().followsPosition(position)) {
+            return "the shard has lost archived commits";
+        }
+        if (Terms.getRecoveryEpoch(batch.summary().getPosition(position).term())
+                != Terms.getRecoveryEpoch(position.term())) {
+            return "the shard was recovered";
+        }
+        return batch.hasRestoreStep() ? "the shard loads a backup" : null;
+    }
+
+    private void applyBatch(SystemBatch batch) {
+        BatchFormat.applyBatch(batch.effects(), new RowStoreSink(systemRows));
+        BatchCounters next = batch.summary().getCounters();
+        if (next.catalogVersion() != counters.catalogVersion()) {
+            catalog.recordDeploy(next.catalogVersion(), next.timeMs());
+        }
+        catalog.recordUses(batch.dependenciesByShardId().keySet(), next.timeMs());
+        position = batch.summary().getPosition(position);
+        counters = next;
+        throughMs = next.timeMs();
+    }
+}

@@ -1,0 +1,98 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.LogChunk;
+import io.hotshard.cluster.backup.BackupMessage.LogGap;
+import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
+import io.hotshard.cluster.backup.BackupMessage.Refusal;
+import io.hotshard.cluster.backup.ShardClient;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.feed.SourceCost;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Reads one shard's log from its cheapest replica that has it. One thread at a time. */
+final class LogFetcher {
+    /** A replica that does not answer may have the entries that the others have released. */
+    private static final int MAX_UNCERTAIN_EXPIRY_COUNT = 10;
+
+    /** After this many reads, a cheaper replica may have returned. */
+    private static final int COST_RESET_INTERVAL = 50;
+
+    private final BackupEnvironment environment;
+    private final ShardClient client;
+    private final int shardId;
+    private final int chunkBytes;
+    private int replicaIndex;
+    private SourceCost acceptedCost = SourceCost.FOLLOWER;
+    private long readCount;
+    private int expiryCount;
+
+    LogFetcher(BackupEnvironment environment, ShardClient client, int shardId, int chunkBytes) {
+        this.environment = environment;
+        this.client = client;
+        this.shardId = shardId;
+        this.chunkBytes = chunkBytes;
+    }
+
+    /** Returns a LogChunk, a LogGap if no replica will continue position, or a Refusal. */
+    BackupMessage fetchEntries(long afterIndex, HistoryPosition position, long archivedTimeMs)
+            throws InterruptedIOException {
+        if (++readCount % COST_RESET_INTERVAL == 0) {
+            acceptedCost = SourceCost.FOLLOWER;
+        }
+        List<Integer> nodeIds = client.getReplicaNodeIds(shardId);
+        Map<Integer, String> failuresByNodeId = new TreeMap<>();
+        Set<Integer> expiredNodeIds = new TreeSet<>();
+        Set<Integer> unreachableNodeIds = new TreeSet<>();
+        for (SourceCost cost : EnumSet.range(acceptedCost, SourceCost.HOT_NODE)) {
+            for (int attempt = 0; attempt < nodeIds.size(); attempt++, skipReplica()) {
+                int nodeId = nodeIds.get(Math.floorMod(replicaIndex, nodeIds.size()));
+                if (unreachableNodeIds.contains(nodeId) || expiredNodeIds.contains(nodeId)) {
+                    continue;
+                }
+                try {
+                    BackupMessage reply = environment.sendRequest(
+                            nodeId, shardId, new ReadArchive(afterIndex, position, chunkBytes, cost, archivedTimeMs));
+                    if (reply instanceof LogGap gap && !gap.isHistoryLost()) {
+                        expiredNodeIds.add(nodeId);
+                    } else if (reply instanceof LogChunk || reply instanceof LogGap) {
+                        acceptedCost = cost;
+                        expiryCount = 0;
+                        return reply;
+                    } else {
+                        failuresByNodeId.put(nodeId, reply.toString());
+                    }
+                } catch (IOException e) {
+                    // Throws if the worker is stopping.
+                    environment.sleepFor(0);
+                    unreachableNodeIds.add(nodeId);
+                    failuresByNodeId.put(nodeId, String.valueOf(e.getMessage()));
+                }
+            }
+        }
+        boolean isExpired = !expiredNodeIds.isEmpty()
+                && (expiredNodeIds.size() == nodeIds.size() || ++expiryCount > MAX_UNCERTAIN_EXPIRY_COUNT);
+        return isExpired
+                ? new LogGap(false)
+                : new Refusal("no replica serves the log; by node ID: " + failuresByNodeId);
+    }
+
+    /** Makes the next read start at another replica. */
+    void skipReplica() {
+        replicaIndex++;
+    }
+
+    /** Reports that the last replica answers, but lags behind its leader. */
+    void replaceStalledReplica() {
+        skipReplica();
+        acceptedCost = acceptedCost == SourceCost.FOLLOWER ? SourceCost.LEADER : SourceCost.HOT_NODE;
+    }
+}

@@ -1,0 +1,75 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.engine.move.Claim;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one slice has archived. It is stored in each checkpoint.
+ *
+ * @param initialShardCount the shards that existed when the slice was first archived; later ones start empty
+ * @param firstSequence the first log object that is retained, which is a checkpoint
+ * @param firstUses by the ID of any shard, the time of the first batch of this slice that depends on it
+ * @param abandonments by shard ID, when the shard was found to have no replicas
+ * @param deploys by version of the application, the time of its first batch in this slice
+ * @param isolatedPartitions those that an operator has isolated
+ */
+record StreamCatalog(
+        int initialShardCount,
+        long firstSequence,
+        List<Chain> chains,
+        List<Moment> firstUses,
+        List<Moment> abandonments,
+        List<Moment> deploys,
+        List<ArchivedApplication> applications,
+        List<String> isolatedPartitions) {
+    record Moment(long key, long timeMs) {}
+
+    /**
+     * One shard's log without a gap, and the bases to which it applies.
+     *
+     * @param chainId the sequence of the chain's first object
+     * @param claims those that the shard had at its first base
+     * @param bases oldest first, and never empty
+     * @param end null while the chain grows
+     */
+    record Chain(
+            int shardId,
+            long chainId,
+            List<Claim> claims,
+            long idOriginMs,
+            List<Base> bases,
+            @Nullable ChainEnd end) {
+        Chain withBases(List<Base> newBases) {
+            return new Chain(shardId, chainId, claims, idOriginMs, newBases, end);
+        }
+
+        Chain withEnd(ChainEnd newEnd) {
+            return new Chain(shardId, chainId, claims, idOriginMs, bases, newEnd);
+        }
+    }
+
+    /** The chain's last object, and its {@link ShardPart#throughMs}. */
+    record ChainEnd(long sequence, long throughMs) {}
+
+    /**
+     * A shard's exact state at index.
+     *
+     * @param files null for the empty state of a new shard
+     * @param timeMs the shard's time, after which a cut can use this base
+     * @param createdMs the worker's time
+     * @param logSequence a checkpoint of the chain that precedes all entries after index
+     * @param logBytes the chain's {@link ShardPart#logBytes} at about index
+     */
+    record Base(@Nullable ShardFiles files, long index, long timeMs, long createdMs, long logSequence, long logBytes) {
+        long getSizeBytes() {
+            return files == null ? 0 : files.getSizeBytes();
+        }
+    }
+
+    /** The attachments of a backup whose shards have run at most version. */
+    record ArchivedApplication(long version, List<ArchivedFile> files) {}
+
+    record ArchivedFile(String attachmentName, String objectName) {}
+}

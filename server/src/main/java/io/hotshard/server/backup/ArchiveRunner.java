@@ -1,0 +1,122 @@
+package io.hotshard.server.backup;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.archive.Archive;
+import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.archive.ObjectStore;
+import io.hotshard.cluster.backup.TaskRunner;
+import io.hotshard.server.deploy.ApplicationArchive;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the steps of an {@link ArchiveWorker} on threads, and replaces the worker after a failure. */
+public final class ArchiveRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRunner.class);
+    private static final Duration OBJECT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration BASE_INTERVAL = Duration.ofMillis(200);
+    private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration DELETION_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration LOG_READ_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A worker takes over from another that has written no object for this long. */
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(3);
+
+    @FunctionalInterface
+    private interface Step {
+        /** Returns whether to run again at once. */
+        boolean runStep() throws IOException;
+    }
+
+    private record PeriodicStep(Duration interval, Step step) {}
+
+    private final Archive archive;
+    private final ArchiveOptions options;
+    private final ArchiveWorker.Resources resources;
+
+    public ArchiveRunner(ClusterFile cluster, ObjectStore store, ArchiveOptions options) throws IOException {
+        this.options = options;
+        this.resources = new ArchiveWorker.Resources(
+                new HttpBackupEnvironment(cluster, LOG_READ_TIMEOUT),
+                new HttpBackupEnvironment(cluster),
+                () -> ApplicationArchive.fetchFiles(cluster),
+                System::currentTimeMillis);
+        // A wrong cluster file must not claim the archive.
+        resources.baseEnvironment().fetchState();
+        this.archive = Archive.openOrCreateArchive(
+                store, String.valueOf(cluster.clusterId()), options.slice().count());
+    }
+
+    /** Runs until the thread is interrupted. Throws if it cannot resume the archive at its start. */
+    public void runWorkers() throws IOException {
+        for (boolean isFirstWorker = true; ; isFirstWorker = false) {
+            boolean hasResumed = false;
+            try (ArchiveWorker worker = new ArchiveWorker(archive, resources, options, new SecureRandom().nextLong())) {
+                hasResumed = true;
+                LOGGER.info("Archiving slice {}", options.slice());
+                runSteps(worker);
+            } catch (ArchiveWorker.SupersededException e) {
+                LOGGER.warn("Standing by, because {}", e.getMessage());
+                waitForTakeover();
+            } catch (IOException e) {
+                if (isFirstWorker && !hasResumed) {
+                    throw e;
+                }
+                sleepFor(DIRECTORY_INTERVAL);
+                LOGGER.warn("Resuming from the archive: {}", e.getMessage());
+            }
+        }
+    }
+
+    private void runSteps(ArchiveWorker worker) throws IOException {
+        List<PeriodicStep> steps = List.of(
+                new PeriodicStep(OBJECT_INTERVAL, worker::archiveLog),
+                new PeriodicStep(BASE_INTERVAL, worker::copyBases),
+                new PeriodicStep(DIRECTORY_INTERVAL, () -> logFailure(worker, ArchiveWorker::refreshDirectory)),
+                new PeriodicStep(DELETION_INTERVAL, () -> logFailure(worker, ArchiveWorker::deleteUnusedObjects)));
+        new ParallelTaskRunner().runTasks(steps, periodic -> {
+            while (true) {
+                long startNs = System.nanoTime();
+                boolean canContinue = periodic.step().runStep();
+                sleepFor(canContinue ? Duration.ZERO : periodic.interval().minusNanos(System.nanoTime() - startNs));
+            }
+        });
+    }
+
+    /** Runs a step whose failure leaves the worker intact. */
+    private boolean logFailure(ArchiveWorker worker, TaskRunner.Task<ArchiveWorker> step)
+            throws InterruptedIOException {
+        try {
+            step.run(worker);
+        } catch (IOException e) {
+            sleepFor(Duration.ZERO);
+            LOGGER.warn("Retrying later: {}", e.getMessage());
+        }
+        return false;
+    }
+
+    private void waitForTakeover() throws InterruptedIOException {
+        try {
+            long sequence = archive.findLastSequence(options.slice().index());
+            long previousSequence;
+            do {
+                sleepFor(TAKEOVER_TIMEOUT);
+                previousSequence = sequence;
+                sequence = archive.findLastSequence(options.slice().index());
+            } while (sequence != previousSequence);
+        } catch (IOException e) {
+            sleepFor(DIRECTORY_INTERVAL);
+            LOGGER.warn("The other worker's progress is unknown: {}", e.getMessage());
+        }
+    }
+
+    /** Throws if the thread is interrupted, whatever the duration. */
+    private void sleepFor(Duration duration) throws InterruptedIOException {
+        resources.baseEnvironment().sleepFor(Math.max(0, duration.toNanos()));
+    }
+}
