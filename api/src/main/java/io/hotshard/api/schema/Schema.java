@@ -68,6 +68,19 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                     .toList();
         }
 
+        /** Returns the greatest Since value of fields and their nested fields, or 0. */
+        static int findMaxRevision(List<Field> fields) {
+            return fields.stream()
+                    .mapToInt(field -> Math.max(field.parseRevision(), findMaxRevision(field.fields)))
+                    .max()
+                    .orElse(0);
+        }
+
+        int parseRevision() {
+            int offset = type.indexOf(SINCE_SEPARATOR);
+            return offset < 0 ? 0 : Integer.parseInt(type.substring(offset + SINCE_SEPARATOR.length()));
+        }
+
         boolean canBeAbsent() {
             return type.startsWith(OPTIONAL_PREFIX);
         }

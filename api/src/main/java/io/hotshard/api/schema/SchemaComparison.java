@@ -136,15 +136,14 @@ public final class SchemaComparison {
     /** Compares two top-level records. The columns of one must be a prefix of the other's; see {@link ColumnLayout}. */
     private void compareRecords(String prefix, List<Field> oldFields, List<Field> newFields) {
         int conflictCount = conflicts.size();
+        int oldRevision = Field.findMaxRevision(oldFields);
+        String advice = "give each new field @Since(" + (oldRevision + 1) + ") or a greater revision";
+        compareFields(prefix, oldFields, newFields, advice);
+        if (oldRevision == 0 && Field.findMaxRevision(newFields) == 0) {
+            return;
+        }
         List<ColumnLayout.Column> oldColumns = ColumnLayout.listColumns(ValueSchema.parseFields(oldFields));
         List<ColumnLayout.Column> newColumns = ColumnLayout.listColumns(ValueSchema.parseFields(newFields));
-        int nextRevision = oldColumns.stream()
-                        .mapToInt(ColumnLayout.Column::revision)
-                        .max()
-                        .orElse(0)
-                + 1;
-        String advice = "give each new field @Since(" + nextRevision + ") or a greater revision";
-        compareFields(prefix, oldFields, newFields, advice);
         for (int index = 0;
                 conflicts.size() == conflictCount && index < Math.min(oldColumns.size(), newColumns.size());
                 index++) {
@@ -200,7 +199,7 @@ public final class SchemaComparison {
 
     private static List<String> listInlineNames(Field recordField) {
         return recordField.fields().stream()
-                .filter(field -> !field.type().contains(Field.SINCE_SEPARATOR))
+                .filter(field -> field.parseRevision() == 0)
                 .map(Field::name)
                 .toList();
     }

@@ -109,8 +109,9 @@ public record ValueSchema(
     }
 
     private static ValueSchema parseField(Field field) {
-        String[] typeAndRevision = field.type().split(Field.SINCE_SEPARATOR, 2);
-        String type = typeAndRevision[0].substring(field.canBeAbsent() ? Field.OPTIONAL_PREFIX.length() : 0);
+        String type = field.type()
+                .split(Field.SINCE_SEPARATOR, 2)[0]
+                .substring(field.canBeAbsent() ? Field.OPTIONAL_PREFIX.length() : 0);
         String kindName = type.split(" ", 2)[0];
         Kind kind = Kind.valueOf(kindName.toUpperCase(Locale.ROOT));
         List<Field> children = field.fields();
@@ -125,7 +126,7 @@ public record ValueSchema(
                 type.endsWith(Field.OPAQUE_ID_SUFFIX),
                 children.stream().map(ValueSchema::parseField).toList(),
                 field.constants(),
-                typeAndRevision.length == 1 ? 0 : Integer.parseInt(typeAndRevision[1]),
+                field.parseRevision(),
                 null);
     }
 }
