@@ -50,6 +50,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Loans](design/loans.md)
 - [Keeping compacted log for the change feed](design/log-retention.md)
 - [The log's files](design/log.md)
+- [A least interval between an ordinary node's wake-ups](design/loop-interval.md)
 - [One memory budget](design/memory-budget.md)
 - [The module layout, and concurrent test stages](design/modules-and-ci.md)
 - [What operators see during a sale](design/monitoring.md)

@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 /** The keys of a node's {@code settings} object, with their ranges and defaults. */
 public enum Setting {
     EVENT_LOOP_COUNT("eventLoopCount", 1, 64, Setting::computeEventLoopCount),
+    LOOP_INTERVAL_US("loopIntervalUs", 0, 4_000, () -> 1_000),
     WARM_UP_MS("warmUpMs", 0, 600_000, () -> 120_000),
     WARM_UP_CALLS("warmUpCalls", 0, 100_000_000, () -> 200_000),
     MAX_CLIENT_CONNECTIONS("maxClientConnections", 1, 1_000_000, () -> 10_000),

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One thread that repeats four steps: read the ready sockets, run the queued tasks, poll the replicas that had input
@@ -31,6 +32,7 @@ final class NodeLoop implements Executor {
 
     private final ManualIoEventLoop eventLoop;
     private final Thread thread;
+    private final WakeLimiter wakeLimiter = new WakeLimiter();
     private final List<LoopReplicaDriver> replicas = new ArrayList<>();
     private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
@@ -58,6 +60,11 @@ final class NodeLoop implements Executor {
     /** Marks this loop as one that no replica runs on. */
     void dedicateToSockets() {
         taskBudgetNs = SOCKET_LOOP_TASK_BUDGET_NS;
+    }
+
+    /** See {@link WakeLimiter#setIntervalNs}. */
+    void setWakeIntervalNs(long intervalNs) {
+        wakeLimiter.setIntervalNs(intervalNs);
     }
 
     EventLoop getEventLoop() {
@@ -101,9 +108,17 @@ final class NodeLoop implements Executor {
 
     private void runIterations() {
         while (!eventLoop.isTerminated()) {
-            eventLoop.run(computeWaitNs(), taskBudgetNs);
+            sleepIfWakingTooOften();
+            // Tasks that remain after this budget must not wait for a sleep.
+            eventLoop.run(computeWaitNs(), Math.max(taskBudgetNs, wakeLimiter.getIntervalNs()));
             pollReplicas();
             flushConnections();
+        }
+    }
+
+    private void sleepIfWakingTooOften() {
+        if (wakeLimiter.getIntervalNs() > 0 && computeWaitNs() != NO_WAIT) {
+            LockSupport.parkNanos(wakeLimiter.reserveWake(SystemClock.INSTANCE.getMonotonicNs()));
         }
     }
 

@@ -37,6 +37,8 @@ final class ServerPlatform implements NodePlatform {
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final String name;
+    private final int nodeId;
+    private final long loopIntervalNs;
     private final DataDirectory data;
     private final NodeLoops loops;
     private final BooleanSupplier warmingUp;
@@ -65,6 +67,8 @@ final class ServerPlatform implements NodePlatform {
             BooleanSupplier warmingUp)
             throws IOException {
         this.name = name;
+        this.nodeId = config.nodeId();
+        this.loopIntervalNs = config.getIntSetting(Setting.LOOP_INTERVAL_US) * 1000L;
         this.data = data;
         this.loops = loops;
         this.warmingUp = warmingUp;
@@ -185,6 +189,8 @@ final class ServerPlatform implements NodePlatform {
     public void applyState(ClusterState state) {
         peers.applyState(state);
         directoryPublisher.publishDirectory(state);
+        long intervalNs = WakeLimiter.appliesToNode(state, nodeId) ? loopIntervalNs : 0;
+        loops.getLoops().forEach(loop -> loop.setWakeIntervalNs(intervalNs));
     }
 
     @Override
