@@ -1,5 +1,12 @@
 package io.hotshard.client;
 
+import io.hotshard.api.codec.Decoder;
+import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
+import io.hotshard.client.core.WatchTable;
+import io.hotshard.client.core.Watcher;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -62,6 +69,9 @@ final class CoreDriver {
     /** Outlives the replacement of the core. */
     private final SeenPositions positions;
 
+    /** Also outlives it. */
+    private final WatchTable watches;
+
     private final Runnable pollTask = this::pollCore;
     private final Runnable timerTask = this::handleTimer;
     /** Calls in the event loop's task queue, which has no bound of its own. */
@@ -111,6 +121,9 @@ final class CoreDriver {
                 connector,
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEED_SOURCE.nextLong()));
+        long pollTimeoutNs = TimeUnit.NANOSECONDS.convert(options.timeout());
+        this.watches = new WatchTable(
+                call -> submitCall(call, pollTimeoutNs), SystemClock.INSTANCE, new SplittableRandom(SEED_SOURCE.nextLong()));
         this.core = coreFactory.apply(seedAddresses);
         eventLoop.execute(pollTask);
         eventLoop.terminationFuture().addListener(terminationListener);
@@ -130,6 +143,28 @@ final class CoreDriver {
         } else {
             handOffCall(call, timeoutNs);
         }
+    }
+
+    <T> Watch startWatch(EncodedCall call, Decoder<T> decoder, long intervalNs, WatchListener<T> listener) {
+        Watcher<T> watcher = new Watcher<>(listener);
+        Runnable starter = () -> {
+            if (closed) {
+                watcher.deliverError(createClosedCallError());
+            } else {
+                watches.addWatcher(call, decoder, intervalNs, watcher);
+                requestPoll();
+            }
+        };
+        if (eventLoop.inEventLoop()) {
+            starter.run();
+            return watcher;
+        }
+        try {
+            eventLoop.execute(starter);
+        } catch (RejectedExecutionException e) {
+            watcher.deliverError(createClosedCallError());
+        }
+        return watcher;
     }
 
     /** Runs action on the event loop. The future fails with UNAVAILABLE if the client is closed. */
@@ -189,6 +224,10 @@ final class CoreDriver {
         return new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, CLOSED_MESSAGE);
     }
 
+    private static CallException createClosedCallError() {
+        return new CallException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, CLOSED_MESSAGE, null, 0);
+    }
+
     private void submitOnLoop(PendingCall<?> call, long timeoutNs) {
         if (closed) {
             call.reportError(ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
@@ -209,6 +248,7 @@ final class CoreDriver {
         closed = true;
         eventLoop.terminationFuture().removeListener(terminationListener);
         try {
+            watches.closeWatches(createClosedCallError());
             if (coreFailure == null) {
                 core.close();
             }
@@ -223,6 +263,7 @@ final class CoreDriver {
 
     private void failRemainingCalls() {
         closed = true;
+        watches.closeWatches(createClosedCallError());
         lostCalls.failCalls(CLOSED_MESSAGE);
         incompleteCalls.failCalls(CLOSED_MESSAGE);
         waiters.removeIf(BooleanSupplier::getAsBoolean);
@@ -282,7 +323,8 @@ final class CoreDriver {
                 replaceCore(coreFailure);
             }
             if (coreFailure == null && !closed) {
-                long wakeTimeNs = core.poll();
+                watches.startDuePolls();
+                long wakeTimeNs = Math.min(core.poll(), watches.getNextPollNs());
                 connector.flushConnections();
                 waiters.removeIf(BooleanSupplier::getAsBoolean);
                 setTimer(wakeTimeNs);

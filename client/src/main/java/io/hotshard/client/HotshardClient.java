@@ -1,5 +1,8 @@
 package io.hotshard.client;
 
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
+import io.hotshard.client.core.WatchTable;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -43,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * callbacks complete on that loop, where methods that block throw IllegalStateException.
  *
  * <p>A business rejection is a {@link Result}. A call without a result ends in a {@link CallException}. A write
- * without a request ID gets a new one, and all its attempts use the same ID.
+ * without a request ID gets a new one, and all its attempts use the same ID. Identical reads can share one execution.
  */
 public final class HotshardClient implements AutoCloseable {
     private static final int MAX_PARALLEL_EXPORTED_RANGES = 16;
@@ -170,8 +173,7 @@ public final class HotshardClient implements AutoCloseable {
     public CompletableFuture<byte[]> forwardCall(
             EncodedCall call, @Nullable RequestId requestId, SeenPositions positions) {
         CompletableFuture<byte[]> future = new CompletableFuture<>();
-        Decoder<byte[]> copier = reader -> reader.readBytes(reader.getRemainingBytes());
-        FunctionCall<byte[]> forwardedCall = new FunctionCall<>(call, copier, requestId, new FutureCallback<>(future));
+        FunctionCall<byte[]> forwardedCall = new FunctionCall<>(call, FunctionCall.RESULT_COPIER, requestId, new FutureCallback<>(future));
         forwardedCall.bindPositions(positions);
         driver.submitCall(forwardedCall, defaultTimeoutNs);
         return future;
@@ -189,6 +191,26 @@ public final class HotshardClient implements AutoCloseable {
         driver.submitCall(
                 FunctionCall.createCall(function, arguments, requestId, new GuardedCallback<>(callback)),
                 defaultTimeoutNs);
+    }
+
+    /**
+     * Passes listener the current result of a read-only function, and then each changed result. It can skip results, but never
+     * gets an earlier one. All watches of the same arguments and interval share one poll for each interval.
+     *
+     * @param interval from 100 ms to an hour
+     * @throws io.hotshard.api.InvalidArgumentException if function writes, or interval is out of range
+     */
+    public <A extends Record, V extends Record> Watch watchFunction(
+            TransactionFunction<A, V> function, A arguments, Duration interval, WatchListener<Result<V>> listener) {
+        EncodedCall call = EncodedCall.encodeCall(function, arguments);
+        return watchCall(function.getName(), call, function.getResultCodec(), interval, listener);
+    }
+
+    /** Starts a watch for a proxy. The watches with equal decoders share each decoded result. */
+    public <T> Watch watchCall(
+            String functionName, EncodedCall call, Decoder<T> decoder, Duration interval, WatchListener<T> listener) {
+        WatchTable.validateWatch(functionName, call, interval);
+        return driver.startWatch(call, decoder, interval.toNanos(), Objects.requireNonNull(listener, "listener"));
     }
 
     /**

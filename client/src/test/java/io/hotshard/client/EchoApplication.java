@@ -29,6 +29,11 @@ public final class EchoApplication {
             .makeBulk()
             .writes((context, message) -> Result.ok(message));
 
+    public static final TransactionFunction<Message, Message> READ = TransactionFunction.define(
+                    "read", Message.class, Message.class)
+            .homeIn(ACCOUNT, Message::accountId)
+            .reads((context, message) -> Result.ok(message));
+
     private EchoApplication() {}
 
     /** Returns the arguments of the current call of calls. */

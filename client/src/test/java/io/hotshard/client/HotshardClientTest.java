@@ -1,5 +1,9 @@
 package io.hotshard.client;
 
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
 import static io.hotshard.client.EchoApplication.ECHO;
 import static io.hotshard.client.EchoApplication.ENTRIES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -66,6 +70,35 @@ class HotshardClientTest {
                 .join();
         results.forEach(result -> assertEquals(MESSAGE, result.join().getValue()));
         assertTrue(node.callFrameCount.get() < 100, "callFrameCount=" + node.callFrameCount);
+    }
+
+    @Test
+    void watchesReadUntilClientCloses() throws InterruptedException {
+        BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        Watch watch = client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(100), new WatchListener<>() {
+            @Override
+            public void handleResult(Result<Message> result) {
+                events.add(result.getValue());
+            }
+
+            @Override
+            public void handleError(CallException error) {
+                events.add(error.getErrorCode());
+            }
+        });
+        assertEquals(MESSAGE, events.take());
+        long firstPollNs = watch.getLastPollStartNs();
+        while (watch.getLastPollStartNs() == firstPollNs) {
+            Thread.sleep(10);
+        }
+        client.close();
+        assertEquals(List.of(ErrorCode.UNAVAILABLE), List.copyOf(events));
+    }
+
+    @Test
+    void refusesToWatchWriteOrAtShortInterval() {
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.watchFunction(ECHO, MESSAGE, Duration.ofSeconds(1), result -> {}));
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(99), result -> {}));
     }
 
     @Test

@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 clientCount:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4 runCount:4
+ * header priority:1 timeoutMs:4 clientCount:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4
+ * largeReplyBytes:4 runCount:4
  * { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
  * {@link PositionRuns}
  * </pre>
  *
  * The shard refuses calls that have been queued for timeoutMs. callId is unique among the connection's unanswered
- * calls. A read-only call's requestId is ignored. partitionHash is that of the home partition. With it, the shard
+ * calls. A read-only call's requestId is 0, or {@link #POLL_REQUEST_ID_LOW}. partitionHash is that of the home partition. With it, the shard
  * queues a call fairly and finds its stored result without decoding the arguments, which a later version of the
  * application may refuse.
  *
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * for the receiver's monotonic time when the frame was sent. Either is 0 if the sender has none.
  * backlogCallCount is the number of calls that still wait at the sender, and refusedCallCount the number that it has
  * refused since its last report. clientCount is the number of a relay's clients, and 0 from a client.
+ * largeReplyBytes is the size of the large results of reads that the sender has received since its last frame.
  */
 public final class CallFrame {
     /**
@@ -60,6 +62,9 @@ public final class CallFrame {
      */
     public static final int CONFIRM_EXPIRY_FUNCTION_ID = 4;
 
+    /** With a high half of 0, the request ID of a read that polls for a watch. Relays pace such reads. */
+    public static final long POLL_REQUEST_ID_LOW = 1;
+
     private static final int SUFFIX_BYTES = 1 + Integer.BYTES;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -80,7 +85,8 @@ public final class CallFrame {
     private static final int TIMEOUT_OFFSET = Frames.HEADER_BYTES + 1;
     private static final int CLIENT_COUNT_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
     private static final int SEQUENCE_OFFSET = CLIENT_COUNT_OFFSET + Integer.BYTES;
-    static final int RUN_COUNT_OFFSET = SEQUENCE_OFFSET + 3 * Integer.BYTES + Long.BYTES;
+    private static final int LARGE_REPLY_BYTES_OFFSET = SEQUENCE_OFFSET + 3 * Integer.BYTES + Long.BYTES;
+    static final int RUN_COUNT_OFFSET = LARGE_REPLY_BYTES_OFFSET + Integer.BYTES;
     private static final int PROBE_BYTES = encodeProbe(0).length;
     private static final Priority[] PRIORITIES = Priority.values();
 
@@ -117,6 +123,7 @@ public final class CallFrame {
         sendTimeNs = reader.readLong();
         backlogCallCount = reader.readInt();
         refusedCallCount = reader.readInt();
+        reader.skipBytes(Integer.BYTES);
         int runCount = reader.readInt();
         if (runCount < 0 || runCount > reader.getRemainingBytes() / PositionRuns.RUN_BYTES) {
             throw new MalformedDataException(
@@ -167,6 +174,7 @@ public final class CallFrame {
         writer.writeInt(0);
         writer.writeInt(0);
         writer.writeInt(0);
+        writer.writeInt(0);
     }
 
     /** Changes a frame that has not been sent. */
@@ -177,6 +185,18 @@ public final class CallFrame {
     /** Changes a frame that has not been sent. */
     public static void setClientCount(byte[] frame, int clientCount) {
         INT.set(frame, CLIENT_COUNT_OFFSET, clientCount);
+    }
+
+    /** Changes a frame that has not been sent. */
+    public static void setLargeReplyBytes(byte[] frame, int byteCount) {
+        INT.set(frame, LARGE_REPLY_BYTES_OFFSET, byteCount);
+    }
+
+    /** Reads only the header. Returns 0 for a frame that is too short, or of another type. */
+    public static int getLargeReplyBytes(byte[] frame) {
+        return frame.length >= RUN_COUNT_OFFSET && Frames.getType(frame) == FrameType.CALLS
+                ? Math.max(0, (int) INT.get(frame, LARGE_REPLY_BYTES_OFFSET))
+                : 0;
     }
 
     /** Changes a frame that has not been sent. */
@@ -412,6 +432,10 @@ public final class CallFrame {
 
     public long getRequestIdLow() {
         return (long) LONG.get(frame, callOffset + REQUEST_ID_OFFSET + Long.BYTES);
+    }
+
+    public boolean isPoll() {
+        return getRequestIdHigh() == 0 && getRequestIdLow() == POLL_REQUEST_ID_LOW;
     }
 
     public byte[] getArray() {

@@ -9,7 +9,7 @@ import io.hotshard.api.codec.ByteWriter;
  *
  * <pre>
  * busy:1 overloaded:1 ackedSequence:4 highCredit:4 normalCredit:4 reserveCredit:4
- * timeNs:8 intervalUs:4 serviceDurationMs:4
+ * timeNs:8 intervalUs:4 serviceDurationMs:4 writesPerSecond:4 largeReaderCount:4 maxReadsPerSecond:4
  * </pre>
  *
  * @param busy whether the sender must await an acknowledgement before it sends again
@@ -31,11 +31,17 @@ public record StreamStatus(
         int reserveCredit,
         long timeNs,
         int intervalUs,
-        int serviceDurationMs) {
+        int serviceDurationMs,
+        ReadLimits readLimits) {
 
     public static final StreamStatus NONE = new StreamStatus(false, false, 0, 0, 0, 0, 0, 0, 0);
 
-    static final int ENCODED_BYTES = 2 + 6 * Integer.BYTES + Long.BYTES;
+    static final int ENCODED_BYTES = 2 + 6 * Integer.BYTES + Long.BYTES + ReadLimits.ENCODED_BYTES;
+
+    /** Creates a status that limits no reads. */
+    public StreamStatus(boolean busy, boolean overloaded, int ackedSequence, int highCredit, int normalCredit, int reserveCredit, long timeNs, int intervalUs, int serviceDurationMs) {
+        this(busy, overloaded, ackedSequence, highCredit, normalCredit, reserveCredit, timeNs, intervalUs, serviceDurationMs, ReadLimits.NONE);
+    }
 
     public int getCredit(Priority priority) {
         return priority == Priority.HIGH ? highCredit : normalCredit;
@@ -51,6 +57,7 @@ public record StreamStatus(
         writer.writeLong(timeNs);
         writer.writeInt(intervalUs);
         writer.writeInt(serviceDurationMs);
+        readLimits.encode(writer);
     }
 
     static StreamStatus decode(ByteReader reader) {
@@ -63,6 +70,7 @@ public record StreamStatus(
                 reader.readInt(),
                 reader.readLong(),
                 reader.readInt(),
-                reader.readInt());
+                reader.readInt(),
+                ReadLimits.decode(reader));
     }
 }

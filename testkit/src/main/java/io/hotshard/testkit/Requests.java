@@ -33,7 +33,10 @@ public final class Requests {
     private static final int MAX_RETRY_DELAY_MS = 200;
     private static final int WRITES_PER_CANCELLATION = 8;
     private static final int MAX_DUPLICATE_DELAY_MS = 4000;
-    private static final Set<ErrorCode> FINAL_ERRORS = Set.of(
+    /** Leaves most of a simulation's pending calls to the workload's other requests. */
+    private static final int MAX_PENDING_CALLS_FOR_READS = 60;
+
+    static final Set<ErrorCode> FINAL_ERRORS = Set.of(
             ErrorCode.FUNCTION_FAILED, ErrorCode.INVALID_ARGUMENT, ErrorCode.TOO_LARGE, ErrorCode.REQUEST_CANCELLED);
 
     private final EventQueue events;
@@ -67,7 +70,25 @@ public final class Requests {
         startRequest(new Request<>(function, arguments, listener, false));
     }
 
-    /** Does the same, and cancels some writes at any stage. listener gets a cancellation's outcome only if it is an answer. */
+    /** Starts count identical reads at random times within maxDelayMs, so that clients and relays merge some. */
+    public <A extends Record, V extends Record> void submitIdenticalReads(
+            TransactionFunction<A, V> function, A arguments, int count, int maxDelayMs, Consumer<CallOutcome<V>> listener) {
+        for (int index = 0; index < count && pendingCallCount < MAX_PENDING_CALLS_FOR_READS; index++) {
+            new Request<>(function, arguments, listener, false).scheduleCall(random.nextLong(maxDelayMs * EventQueue.MS + 1));
+        }
+    }
+
+    /** Watches a read through any client for at least durationMs. listener gets its results as those of linearizable reads. */
+    public <A extends Record, V extends Record> void watchFunction(
+            TransactionFunction<A, V> function, A arguments, int durationMs, Consumer<CallOutcome<V>> listener) {
+        if (pendingCallCount < MAX_PENDING_CALLS_FOR_READS) {
+            pendingCallCount++;
+            new SimulatedWatch<>(events, clients.get(random.nextInt(clients.size())), function, arguments, listener)
+                    .closeAfter(events.getMonotonicNs() + durationMs * EventQueue.MS, () -> pendingCallCount--);
+        }
+    }
+
+    /** Does what {@link #submitRequest} does, and cancels some writes at any stage. listener gets a cancellation's outcome only if it is an answer. */
     public <A extends Record, V extends Record> void submitCancellableRequest(
             TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
         Request<A, V> request = new Request<>(function, arguments, listener, false);

@@ -1,5 +1,10 @@
 package io.hotshard.testkit;
 
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
+import io.hotshard.client.core.WatchTable;
+import io.hotshard.client.core.Watcher;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
@@ -20,6 +25,7 @@ final class SimulatedClient implements Connector {
     private final SimulatedNetwork network;
     private final int endpoint;
     private final ClientCore core;
+    private final WatchTable watches;
     private final PollTimer pollTimer;
 
     SimulatedClient(SimulatedCluster cluster, int endpoint, RandomGenerator random) {
@@ -30,7 +36,22 @@ final class SimulatedClient implements Connector {
         this.network = cluster.getNetwork();
         this.endpoint = endpoint;
         core = new ClientCore(listSeedAddresses(cluster), null, "token", options, this, cluster.getEvents(), random);
-        pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, core::poll);
+        long pollTimeoutNs = options.timeout().toNanos();
+        watches = new WatchTable(call -> core.submitCall(call, pollTimeoutNs), cluster.getEvents(), random);
+        pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, this::pollCore);
+    }
+
+    private long pollCore() {
+        watches.startDuePolls();
+        return Math.min(core.poll(), watches.getNextPollNs());
+    }
+
+    <A extends Record, V extends Record> Watch watchFunction(
+            TransactionFunction<A, V> function, A arguments, long intervalNs, WatchListener<Result<V>> listener) {
+        Watcher<Result<V>> watcher = new Watcher<>(listener);
+        watches.addWatcher(EncodedCall.encodeCall(function, arguments), function.getResultCodec(), intervalNs, watcher);
+        pollTimer.requestPoll();
+        return watcher;
     }
 
     <A extends Record, V extends Record> void submitCall(

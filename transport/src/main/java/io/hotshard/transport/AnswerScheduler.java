@@ -1,5 +1,6 @@
 package io.hotshard.transport;
 
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.HistoryPosition;
 
 /**
@@ -42,6 +43,7 @@ final class AnswerScheduler {
     private final StreamList streamsAwaitingReply = new StreamList();
 
     private HistoryPosition position = HistoryPosition.NONE;
+    private ReadLimits readLimits = ReadLimits.NONE;
     private long intervalNs;
     private boolean overloaded;
     private long highPriorityOverloadEndNs = Long.MIN_VALUE;
@@ -88,6 +90,10 @@ final class AnswerScheduler {
         if (value.isInSameTerm(position) ? value.isAfter(position) : !value.equals(HistoryPosition.NONE)) {
             position = value;
         }
+    }
+
+    void setReadLimits(ReadLimits value) {
+        readLimits = value;
     }
 
     void setOverloaded(boolean value) {
@@ -208,6 +214,7 @@ final class AnswerScheduler {
                         nowNs < highPriorityOverloadEndNs,
                         intervalNs,
                         serviceTimer.getServiceDurationNs(nowNs),
+ readLimits,
                         nowNs),
                 position,
                 maxRetainedBytes);

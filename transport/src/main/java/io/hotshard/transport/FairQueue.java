@@ -132,10 +132,14 @@ final class FairQueue<C extends StreamConnection> {
         }
         CallFrame calls = frame.calls;
         int callCount = 0;
+        int writeCount = 0;
         for (boolean proceed = true; proceed && callCount < maxCallCount && calls.hasNextCall(); callCount++) {
             calls.readNextCall();
+            writeCount += calls.getRequestIdHigh() != 0 ? 1 : 0;
             proceed = handler.startCall(backlog.connection, calls, frame.arrivalNs);
         }
+        frame.stream.servedWriteCount += writeCount;
+        frame.stream.servedReadCount += callCount - writeCount;
         frame.stream.getWindow(calls.getPriority()).removeCalls(callCount, true, nowNs);
         if (frame.stream.isCreditWithheld() && frame.stream.isSequenced()) {
             totals.answers.scheduleAtCommit(frame.stream, nowNs);

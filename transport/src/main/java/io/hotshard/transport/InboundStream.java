@@ -1,5 +1,6 @@
 package io.hotshard.transport;
 
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
@@ -46,6 +47,11 @@ final class InboundStream<C extends StreamConnection> {
     int clientCount;
     /** When {@link AnswerScheduler} answers even without a commit, or Long.MAX_VALUE. */
     long answerDeadlineNs = Long.MAX_VALUE;
+    /** When the sender last reported large results. */
+    long lastLargeReplyNs = Long.MIN_VALUE;
+    // The calls with and without a request ID, since ReadLimiter last reset these.
+    int servedWriteCount;
+    int servedReadCount;
     // One for each list of AnswerScheduler.
     final StreamList.Node dueNode = new StreamList.Node(this);
     final StreamList.Node highPriorityNode = new StreamList.Node(this);
@@ -172,6 +178,7 @@ final class InboundStream<C extends StreamConnection> {
         lastArrivalNs = nowNs;
         clientCount = calls.getClientCount();
         unackedCallCount += callCount;
+        lastLargeReplyNs = CallFrame.getLargeReplyBytes(calls.getArray()) > 0 ? nowNs : lastLargeReplyNs;
         if (calls.getSequence() != 0) {
             lastSequence = calls.getSequence();
         }
@@ -197,6 +204,7 @@ final class InboundStream<C extends StreamConnection> {
             boolean isHighPriorityOverloaded,
             long intervalNs,
             long serviceDurationNs,
+            ReadLimits readLimits,
             long nowNs) {
         unackedCallCount = 0;
         lastAnswerNs = nowNs;
@@ -211,7 +219,8 @@ final class InboundStream<C extends StreamConnection> {
                 backlogCallCount > 0 ? normalWindow.issueReserve(normalCredit) : 0,
                 nowNs,
                 (int) (intervalNs / 1000),
-                (int) Math.min(Integer.MAX_VALUE, serviceDurationNs / 1_000_000));
+                (int) Math.min(Integer.MAX_VALUE, serviceDurationNs / 1_000_000),
+ readLimits);
     }
 
     /** Keeps an array of at most maxRetainedBytes for the next answer. */

@@ -1,5 +1,6 @@
 package io.hotshard.transport;
 
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.api.Priority;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
@@ -35,6 +36,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     private final IntPredicate isHighPriority;
     private final ServiceTimer serviceTimer = new ServiceTimer();
     private final BacklogMonitor backlogMonitor = new BacklogMonitor();
+    private final ReadLimiter readLimiter = new ReadLimiter();
     private final AnswerScheduler answers;
     private final QueueTotals totals;
     private final PriorityQueues<C> highPriority;
@@ -43,6 +45,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     private int consecutiveHighPriorityQuanta;
     private long senderBacklogCallCount;
     private boolean leaderOverloaded;
+    private boolean isRelay;
     private long highPriorityBacklogStartNs;
     private long lastSweepNs;
     private long arrivalOrderEndNs = Long.MIN_VALUE;
@@ -100,6 +103,12 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** Makes a relay pass on the leader's {@link StreamStatus#overloaded}. */
     public void setLeaderOverloaded(boolean value) {
         leaderOverloaded = value;
+    }
+
+    /** Makes a relay pass on the leader's limits, instead of computing its own. */
+    public void setLeaderReadLimits(ReadLimits limits) {
+        isRelay = true;
+        answers.setReadLimits(limits);
     }
 
     /** Sets the committed position that answers carry. Any other term replaces it, since a restored shard can have a lower one. */
@@ -182,6 +191,7 @@ public final class StreamReceiver<C extends StreamConnection> {
         }
         long deadlineNs = answers.sendDueAnswers(nowNs);
         if (nowNs - lastSweepNs >= SWEEP_INTERVAL_NS) {
+            updateReadLimits(nowNs);
             removeIdleState(nowNs);
             updateOverload(nowNs);
         }
@@ -241,6 +251,13 @@ public final class StreamReceiver<C extends StreamConnection> {
         }
         streamsByConnection.values().removeIf(stream -> stream.isExpired(nowNs));
         answers.setStreamCount(streamsByConnection.size());
+    }
+
+    private void updateReadLimits(long nowNs) {
+        if (!isRelay) {
+            answers.setReadLimits(readLimiter.computeLimits(
+                    streamsByConnection.values(), getBacklogCallCount(), nowNs - lastSweepNs, nowNs));
+        }
     }
 
     private void updateOverload(long nowNs) {

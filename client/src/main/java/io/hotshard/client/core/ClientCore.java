@@ -1,5 +1,7 @@
 package io.hotshard.client.core;
 
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.transport.read.ReadBudget;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -29,7 +31,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client without I/O: it admits, routes, retries and expires calls. One thread makes all calls and delivers all
+ * A client without I/O: it admits, merges, routes, retries and expires calls. One thread makes all calls and delivers all
  * connection events, and calls {@link #poll} after each group of them. A callback may submit calls, but must not
  * throw, poll or close.
  */
@@ -60,6 +62,7 @@ public final class ClientCore {
     private final RandomGenerator random;
     private final ConnectionPool pool;
     private final RoutingTable routes;
+    private final MergedReads reads;
     private final HomeRouter homes = new HomeRouter();
     private final List<PendingCall<?>> callsAwaitingDirectory = new ArrayList<>();
     private final Queue<PendingCall<?>> callsInBackoff =
@@ -93,6 +96,7 @@ public final class ClientCore {
                 seedAddressesByNodeId, clusterId, token, connector, clock, random, new EventHandler());
         pool.setZone(options.zone());
         this.routes = new RoutingTable(options, pool);
+        this.reads = new MergedReads(new ReadHost(), clock);
     }
 
     /** Queues a call of function. A write without a requestId gets a new one. */
@@ -118,11 +122,11 @@ public final class ClientCore {
         call.bindPositions(positions);
         call.submittedNs = nowNs;
         call.deadlineNs = nowNs + Math.min(timeoutNs, MAX_TIMEOUT_NS);
-        if (pool.getDirectory() == null) {
-            callsAwaitingDirectory.add(call);
+        if (call instanceof FunctionCall<?> read && read.call.readOnly && !read.requiresAdminToken()) {
             noteTimeout(call.deadlineNs);
+            reads.addRead(read);
         } else {
-            routeCall(call, nowNs).getRetryBudget(call).recordNewCall();
+            startCall(call, nowNs);
         }
     }
 
@@ -139,6 +143,7 @@ public final class ClientCore {
         if (getNextScanTimeNs() <= nowNs) {
             scanTimeouts(nowNs);
         }
+        reads.poll(nowNs);
         if (limitReached) {
             // One shard's backlog must not take the capacity that HIGH calls and other shards need.
             limitReached = false;
@@ -149,6 +154,7 @@ public final class ClientCore {
             releaseFailedCall(call).reportError(SHARD_OVERLOADED);
             wakeTimeNs = nowNs; // The callback may have submitted a call.
         }
+        wakeTimeNs = Math.min(wakeTimeNs, reads.getWakeTimeNs(nowNs));
         return Math.min(wakeTimeNs, Math.min(getNextRetryTimeNs(), getNextScanTimeNs()));
     }
 
@@ -209,6 +215,8 @@ public final class ClientCore {
     public void close() {
         closed = true;
         List.copyOf(pool.getNodes()).forEach(node -> node.closeConnection("the client is closed"));
+        reads.removeCalls(read -> true)
+                .forEach(read -> releaseFailedCall(read).reportError(ErrorCode.UNAVAILABLE, "the client is closed"));
         failUnsentCalls(ErrorCode.UNAVAILABLE, "the client is closed");
     }
 
@@ -241,9 +249,20 @@ public final class ClientCore {
 
     /** Frees the capacity of call, ahead of its callback. */
     private PendingCall<?> releaseCall(PendingCall<?> call) {
-        pendingCallCount--;
-        pendingBytes -= call.getArgumentBytes();
+        if (call.carriedGroup == null) {
+            pendingCallCount--;
+            pendingBytes -= call.getArgumentBytes();
+        }
         return call;
+    }
+
+    private void startCall(PendingCall<?> call, long nowNs) {
+        if (pool.getDirectory() == null) {
+            callsAwaitingDirectory.add(call);
+            noteTimeout(call.deadlineNs);
+        } else {
+            routeCall(call, nowNs).getRetryBudget(call).recordNewCall();
+        }
     }
 
     private ShardRoute routeCall(PendingCall<?> call, long nowNs) {
@@ -276,7 +295,7 @@ public final class ClientCore {
             call.recordPosition(shardId, reply.getPosition());
         }
         if (error == null) {
-            completeCall(call, reply, nowNs);
+            completeCall(call, reply.getBody(), nowNs);
         } else {
             handleCallError(node, call, error, nowNs);
         }
@@ -302,13 +321,13 @@ public final class ClientCore {
                 && reply.getHomeRedirect() == null
                 && routes.getRoute(call).withdrawCall(call)) {
             call.recordPosition(shardId, reply.getPosition());
-            completeCall(call, reply, nowNs);
+            completeCall(call, reply.getBody(), nowNs);
         }
     }
 
-    private void completeCall(PendingCall<?> call, ReplyFrame reply, long nowNs) {
+    private void completeCall(PendingCall<?> call, ByteReader result, long nowNs) {
         CallLog.recordResult(call, nowNs);
-        releaseCall(call).reportResult(reply.getBody());
+        releaseCall(call).reportResult(result);
     }
 
     private PendingCall<?> releaseFailedCall(PendingCall<?> call) {
@@ -411,10 +430,25 @@ public final class ClientCore {
                 if (call.deadlineNs > nowNs) {
                     routeCall(call, nowNs);
                 } else {
-                    releaseFailedCall(call)
-                            .reportError(ErrorCode.TIMEOUT, "shard " + call.shardId + " did not answer in time");
+                    failUnansweredCall(call);
                 }
             }
+        }
+        reads.removeCalls(read -> checkTimeout(read.deadlineNs, nowNs)).forEach(read -> failExpiredRead(read, nowNs));
+    }
+
+    private void failUnansweredCall(PendingCall<?> call) {
+        releaseFailedCall(call).reportError(ErrorCode.TIMEOUT, "shard " + call.shardId + " did not answer in time");
+    }
+
+    /** Fails a read that has expired before the call that is sent for it. */
+    private void failExpiredRead(PendingCall<?> read, long nowNs) {
+        Directory directory = pool.getDirectory();
+        read.shardId = directory == null ? 0 : read.findShardId(directory);
+        if (read.outcome == Outcome.UNKNOWN) {
+            failUnansweredCall(read);
+        } else {
+            failUnsentCall(read, nowNs);
         }
     }
 
@@ -463,6 +497,29 @@ public final class ClientCore {
         List<PendingCall<?>> calls = routes.removeQueuedCalls(filter);
         callsAwaitingDirectory.removeIf(call -> filter.test(call) && calls.add(call));
         return calls;
+    }
+
+    private final class ReadHost implements MergedReads.Host {
+        @Override
+        public @Nullable ReadBudget<FunctionCall<?>> findBudget(long partitionHash) {
+            Directory directory = pool.getDirectory();
+            return directory == null ? null : routes.getReadBudget(directory.findShardId(partitionHash));
+        }
+
+        @Override
+        public void startCall(FunctionCall<?> call, long nowNs) {
+            ClientCore.this.startCall(call, nowNs);
+        }
+
+        @Override
+        public void completeCall(FunctionCall<?> member, ByteReader result, long nowNs) {
+            ClientCore.this.completeCall(member, result, nowNs);
+        }
+
+        @Override
+        public void releaseFailedCall(FunctionCall<?> member) {
+            ClientCore.this.releaseFailedCall(member);
+        }
     }
 
     private final class EventHandler implements ConnectionPool.Handler {

@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.transport.read.ReadKey;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
@@ -71,6 +72,14 @@ public final class EncodedCall {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
         CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments, flags);
+    }
+
+    ReadKey createReadKey(SeenPositions positions) {
+        return new ReadKey(functionId, partitionHash, arguments, flags, priority, positions);
+    }
+
+    static EncodedCall createRead(ReadKey key) {
+        return new EncodedCall(key.functionId(), key.priority(), true, key.partitionHash(), key.arguments(), key.flags());
     }
 
     EncodedCall followRedirect(HomeRedirect redirect) {

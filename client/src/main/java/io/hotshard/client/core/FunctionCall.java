@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.protocol.CallFrame;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
@@ -14,8 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A call of a transaction function, whose result is decoded as a T. The constructor can run on any thread. */
 public final class FunctionCall<T> extends PendingCall<T> {
+    /** Returns a copy of a result's bytes. */
+    public static final Decoder<byte[]> RESULT_COPIER = reader -> reader.readBytes(reader.getRemainingBytes());
+
+    private static final RequestId POLL_REQUEST_ID = new RequestId(0, CallFrame.POLL_REQUEST_ID_LOW);
+
     /** {@link HomeRouter} replaces it while the call is in no queue. */
     EncodedCall call;
+
+    boolean isPoll;
 
     private final Decoder<T> resultDecoder;
     private @Nullable RequestId requestId;
@@ -39,6 +47,12 @@ public final class FunctionCall<T> extends PendingCall<T> {
         return call;
     }
 
+    static FunctionCall<byte[]> createPoll(EncodedCall read, CallCallback<byte[]> callback) {
+        FunctionCall<byte[]> call = new FunctionCall<>(read, RESULT_COPIER, null, callback);
+        call.isPoll = true;
+        return call;
+    }
+
     /** Gives a write that has no request ID a new one. */
     void ensureRequestId(Clock clock, RandomGenerator random) {
         if (requestId == null && !call.readOnly) {
@@ -47,7 +61,7 @@ public final class FunctionCall<T> extends PendingCall<T> {
     }
 
     void writeAttempt(ByteWriter writer) {
-        call.writeAttempt(writer, callId, requestId);
+        call.writeAttempt(writer, callId, isPoll ? POLL_REQUEST_ID : requestId);
     }
 
     @Override

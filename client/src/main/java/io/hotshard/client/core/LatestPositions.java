@@ -9,6 +9,11 @@ public final class LatestPositions implements SeenPositions {
     private final List<HistoryPosition> positionsByShardId = new ArrayList<>();
 
     @Override
+    public boolean isShared() {
+        return true;
+    }
+
+    @Override
     public HistoryPosition getPosition(int shardId) {
         return shardId < positionsByShardId.size() ? positionsByShardId.get(shardId) : HistoryPosition.NONE;
     }

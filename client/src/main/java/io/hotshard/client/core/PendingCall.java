@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.transport.read.ReadGroup;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A call from its submission to its callback. It is in exactly one collection: the calls that wait for the directory,
- * the calls in backoff, a {@link ShardRoute}'s queue, or a {@link NodeConnection}'s unanswered calls.
+ * the calls in backoff, a {@link ShardRoute}'s queue, a {@link NodeConnection}'s unanswered calls, or {@link MergedReads}.
  */
 public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
+    static final String RESULT_MISMATCH = "the result does not match the client's declaration: ";
+
     final CallCallback<T> callback;
     /** For the log. Null for an export, and for a call that a node forwards. */
     @Nullable
@@ -45,6 +48,10 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     boolean isComplete;
 
+    /** The reads for which this call is sent. Only they count toward the client's limits. */
+    @Nullable
+    ReadGroup<?> carriedGroup;
+
     // The links of IncompleteCalls.
     @Nullable
     IncompleteCalls owner;
@@ -66,12 +73,16 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
         }
     }
 
+    final SeenPositions getPositions() {
+        return Objects.requireNonNull(positions);
+    }
+
     final HistoryPosition getSeenPosition() {
-        return Objects.requireNonNull(positions).getPosition(shardId);
+        return getPositions().getPosition(shardId);
     }
 
     final void recordPosition(int replyShardId, HistoryPosition position) {
-        Objects.requireNonNull(positions).recordPosition(replyShardId, position);
+        getPositions().recordPosition(replyShardId, position);
     }
 
     abstract int findShardId(Directory directory);
@@ -99,6 +110,17 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
                 error.code(), finalOutcome, error.message(), getRequestId(), error.retryDelayMs(), error.isFinal()));
     }
 
+    /** Fails this call with the error of the call that was sent for it. */
+    final void repeatError(CallException error) {
+        deliverError(new CallException(
+                error.getErrorCode(),
+                error.getOutcome(),
+                String.valueOf(error.getMessage()),
+                getRequestId(),
+                error.getRetryDelayMs(),
+                error.isFinal()));
+    }
+
     final void reportResult(ByteReader reader) {
         T result;
         try {
@@ -107,7 +129,7 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
             throw e;
         } catch (Throwable e) {
             outcome = Outcome.UNKNOWN;
-            reportError(ErrorCode.FUNCTION_FAILED, "the result does not match the client's declaration: " + e);
+            reportError(ErrorCode.FUNCTION_FAILED, RESULT_MISMATCH + e);
             return;
         }
         markComplete();

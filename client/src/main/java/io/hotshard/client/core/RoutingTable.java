@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.transport.read.ReadBudget;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.Directory;
 import java.util.ArrayDeque;
@@ -33,6 +34,10 @@ final class RoutingTable {
     @Nullable
     ShardRoute findRoute(int shardId) {
         return shardId >= 0 && shardId < routesByShardId.size() ? requestPoll(routesByShardId.get(shardId)) : null;
+    }
+
+    ReadBudget<FunctionCall<?>> getReadBudget(int shardId) {
+        return routesByShardId.get(shardId).getReadBudget();
     }
 
     /** Adds new shards, and keeps the known leader of each shard whose replicas are unchanged. */

@@ -18,6 +18,11 @@ public interface SeenPositions {
         public void recordPosition(int shardId, HistoryPosition position) {}
     };
 
+    /** Returns whether many concurrent calls use this object, so that their merged reads should carry its positions. */
+    default boolean isShared() {
+        return false;
+    }
+
     HistoryPosition getPosition(int shardId);
 
     /** Takes the position of a reply whose leader has the call's position, or reports its loss as accepted. */

@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.transport.read.ReadBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -39,6 +40,7 @@ final class ShardRoute {
     private final Queue<PendingCall<?>> refusedCalls;
     private final PositionRuns positions = new PositionRuns();
     private final StreamSender stream = new StreamSender();
+    private final ReadBudget<FunctionCall<?>> readBudget = new ReadBudget<>(() -> stream.getStatus().readLimits(), 0);
     private final List<CallQueue> queuesByPriority =
             Arrays.stream(PRIORITIES).map(CallQueue::new).toList();
     /** Separate, so that purchases do not use up the retries of refunds. */
@@ -81,6 +83,10 @@ final class ShardRoute {
 
     DestinationTracker getTracker() {
         return tracker;
+    }
+
+    ReadBudget<FunctionCall<?>> getReadBudget() {
+        return readBudget;
     }
 
     RetryBudget getRetryBudget(PendingCall<?> call) {
@@ -351,6 +357,7 @@ final class ShardRoute {
         byte[] frame = frameWriter.toByteArray();
         CallFrame.setTimeoutMs(
                 frame, (int) Math.max(1, Math.min(MAX_QUEUE_TIMEOUT_MS, NANOSECONDS.toMillis(timeoutNs))));
+        CallFrame.setLargeReplyBytes(frame, readBudget.takeLargeReplyBytes());
         stream.stampFrame(
                 frame,
                 priority,
@@ -365,6 +372,9 @@ final class ShardRoute {
         inFlightCount++;
         call.retryTimeNs = nowNs + ATTEMPT_TIMEOUT_NS;
         call.lastSentNs = nowNs;
+        if (call.carriedGroup != null) {
+            call.carriedGroup.markSent();
+        }
         leader.getCalls().addCall(call);
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.protocol.HistoryPosition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.hotshard.api.ErrorCode;
@@ -60,7 +61,7 @@ final class FakeCluster implements Connector, Clock {
         void sendReply(byte[] reply) {
             ByteWriter frame = new ByteWriter();
             ReplyFrame.writeHeader(
-                    frame, shardId, new StreamStatus(false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0));
+                    frame, shardId, new StreamStatus(false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0), connection.getPosition());
             ReplyFrame.writeReply(frame, callId, reply, reply.length);
             connection.sendToClient(frame.toByteArray());
         }
@@ -118,6 +119,11 @@ final class FakeCluster implements Connector, Clock {
     String acceptedToken = TOKEN;
     /** The nodes at whose addresses nodes of another cluster listen. */
     Set<Integer> foreignNodeIds = Set.of();
+
+    /** The position in each frame of replies. */
+    HistoryPosition position = HistoryPosition.NONE;
+    /** That of each attempt. */
+    final List<HistoryPosition> seenPositions = new ArrayList<>();
 
     boolean writable = true;
     int probeCount;
@@ -246,6 +252,10 @@ final class FakeCluster implements Connector, Clock {
             closed = true;
         }
 
+        HistoryPosition getPosition() {
+            return position;
+        }
+
         void sendToClient(byte[] frame) {
             transmit(() -> listener.receiveFrame(frame));
         }
@@ -298,6 +308,7 @@ final class FakeCluster implements Connector, Clock {
                     return;
                 }
                 RequestId requestId = new RequestId(calls.getRequestIdHigh(), calls.getRequestIdLow());
+                seenPositions.add(calls.getSeenPosition());
                 answerCall(new Attempt(
                         this,
                         nowNs,

@@ -1,5 +1,6 @@
 package io.hotshard.server.http;
 
+import io.hotshard.protocol.Fingerprints;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -16,7 +17,6 @@ import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A call as it arrives over HTTP. All schemas that accept it give it the same bytes, apart from trailing zeros. */
@@ -133,8 +133,8 @@ final class JsonCall {
         } else if (id != null) {
             partitionHash = HomeRedirect.hashRecordPartition(signature.id(), id.highBits(), id.lowBits());
         } else {
-            // Any shard can compute the home of a read.
-            partitionHash = ThreadLocalRandom.current().nextLong();
+            // Any shard can compute the home of a read. Identical reads must go to the same one, so that they merge.
+            partitionHash = Fingerprints.computeFingerprint(signature.id(), arguments, 0, arguments.length);
         }
         return new EncodedCall(
                 signature.id(),

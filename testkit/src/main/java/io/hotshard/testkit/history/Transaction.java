@@ -1,5 +1,6 @@
 package io.hotshard.testkit.history;
 
+import java.util.Optional;
 import java.util.List;
 
 /**
@@ -28,6 +29,14 @@ public record Transaction(
 
     public Transaction(long homePartitionId, List<Operation> operations) {
         this(homePartitionId, operations, Guard.NONE, 0, List.of(), 0);
+    }
+
+    /** Returns a read of the first list to which this appends. All transactions give the same one for a list. */
+    public Optional<Transaction> findAppendedListRead() {
+        return operations.stream()
+                .filter(operation -> operation.kind() == Operation.Kind.APPEND)
+                .findFirst()
+                .map(append -> new Transaction(append.list().partitionId(), List.of(new Operation(Operation.Kind.READ, append.list(), 0))));
     }
 
     public boolean needsRequestId() {

@@ -1,5 +1,6 @@
 package io.hotshard.testkit.listappend;
 
+import java.util.function.Consumer;
 import io.hotshard.api.Application;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
@@ -24,10 +25,15 @@ import java.util.random.RandomGenerator;
 
 /** Runs random list-append transactions in a simulation, and checks their history. */
 public final class ListAppendWorkload implements Workload {
+    private static final int REQUESTS_PER_READ_CROWD = 12;
+    private static final int MAX_WATCH_DURATION_MS = 1_000;
+
     private final TransactionGenerator generator;
+    private final RandomGenerator random;
     private final List<Attempt> history = new ArrayList<>();
 
     public ListAppendWorkload(RandomGenerator random) {
+        this.random = random;
         generator =
                 new TransactionGenerator(random, 0, random.nextInt(2, 9), random.nextInt(1, 5), random.nextDouble(0.8));
     }
@@ -49,6 +55,18 @@ public final class ListAppendWorkload implements Workload {
                 ListAppendApplication.selectFunction(transaction),
                 transaction,
                 outcome -> recordAttempt(transaction, outcome));
+        if (random.nextInt(REQUESTS_PER_READ_CROWD) == 0) {
+            transaction.findAppendedListRead().ifPresent(read -> submitReadCrowd(requests, read));
+        }
+    }
+
+    /** The reads and watches overlap the append to their list, so one that joins an earlier read can miss it. */
+    private void submitReadCrowd(Requests requests, Transaction read) {
+        Consumer<CallOutcome<Observations>> recorder = outcome -> recordAttempt(read, outcome);
+        requests.submitIdenticalReads(ListAppendApplication.READ_LISTS, read, 12, 1 << random.nextInt(2, 9), recorder);
+        if (random.nextBoolean()) {
+            requests.watchFunction(ListAppendApplication.READ_LISTS, read, random.nextInt(MAX_WATCH_DURATION_MS), recorder);
+        }
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.hotshard.transport.relay;
 
+import java.util.function.IntPredicate;
+import io.hotshard.transport.read.ReadGroup;
+import io.hotshard.transport.read.ReadKey;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
@@ -16,7 +19,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Moves calls from a relay's queue into frames for the leader, as far as the leader's credit allows. */
+/**
+ * Moves calls from a relay's queue into frames for the leader, as far as the leader's credit allows. Reads take
+ * the way through {@link RelayedReads}, and end each frame.
+ */
 final class CallForwarder implements CallHandler<StreamConnection> {
     private static final int TARGET_FRAME_BYTES = 64 * 1024;
     private static final int MAX_CALLS_PER_QUANTUM = 16;
@@ -25,10 +31,13 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     private final StreamReceiver<StreamConnection> receiver;
     private final StreamSender sender;
     private final ForwardedCalls forwardedCalls;
+    private final RelayedReads reads;
+    private final IntPredicate isReadOnly;
     private final ByteWriter frame = new ByteWriter();
     private final PositionRuns positions = new PositionRuns();
     private Priority framePriority = Priority.NORMAL;
     private long frameTimeNs;
+    private int frameCallCount;
     /** The sum of the times that the calls in frame have left at frameTimeNs. */
     private long totalTimeoutMs;
 
@@ -45,11 +54,13 @@ final class CallForwarder implements CallHandler<StreamConnection> {
             int shardId,
             StreamReceiver<StreamConnection> receiver,
             StreamSender sender,
-            ForwardedCalls forwardedCalls) {
+            ForwardedCalls forwardedCalls, RelayedReads reads, IntPredicate isReadOnly) {
         this.shardId = shardId;
         this.receiver = receiver;
         this.sender = sender;
         this.forwardedCalls = forwardedCalls;
+        this.reads = reads;
+        this.isReadOnly = isReadOnly;
     }
 
     /**
@@ -77,17 +88,33 @@ final class CallForwarder implements CallHandler<StreamConnection> {
             sender.beginBurst(nowNs);
             canHold = true;
             List<byte[]> frames = new ArrayList<>(2);
-            // Without credit, the one frame is empty and asks for it.
-            do {
-                frames.add(buildFrame(canSend(Priority.HIGH) ? Priority.HIGH : Priority.NORMAL, nowNs));
-            } while (canSendAny());
-            leader.accept(frames);
+            if (!canSendAny()) {
+                // The one frame is empty, and asks for credit.
+                beginFrame(Priority.NORMAL, nowNs);
+                frames.add(finishFrame());
+            }
+            while (canSendAny()) {
+                beginFrame(canSend(Priority.HIGH) ? Priority.HIGH : Priority.NORMAL, nowNs);
+                fillFrame();
+                if (frameCallCount > 0) {
+                    frames.add(finishFrame());
+                }
+            }
+            if (!frames.isEmpty()) {
+                leader.accept(frames);
+            }
         }
         return getBurstTimeNs();
     }
 
     @Override
     public boolean startCall(StreamConnection client, CallFrame calls, long arrivalNs) {
+        if (calls.getRequestIdHigh() == 0
+                && isReadOnly.test(calls.getFunctionId())
+                && reads.tryAddRead(client, calls, framePriority, arrivalNs + calls.getTimeoutMs() * 1_000_000L)) {
+            return true;
+        }
+        frameCallCount++;
         calls.copyCall(frame, forwardedCalls.addCall(client, calls.getCallId(), framePriority));
         positions.addCall(calls.getSeenPosition());
         totalTimeoutMs += calls.getTimeoutMs() + Math.floorDiv(arrivalNs - frameTimeNs, 1_000_000);
@@ -95,7 +122,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     }
 
     private long getBurstTimeNs() {
-        if (receiver.isEmpty()) {
+        if (receiver.isEmpty() && !reads.hasReadyGroups()) {
             return Long.MAX_VALUE;
         }
         return Math.max(clientRound.getEndNs(), canSendAny() ? sender.getSendTimeNs() : sender.getProbeTimeNs());
@@ -106,33 +133,61 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     }
 
     private boolean canSend(Priority priority) {
-        return receiver.hasCalls(priority) && sender.getCredit(priority) > 0;
+        return (receiver.hasCalls(priority) || reads.hasReadyGroups(priority)) && sender.getCredit(priority) > 0;
     }
 
-    private byte[] buildFrame(Priority priority, long nowNs) {
+    private void beginFrame(Priority priority, long nowNs) {
         frame.clear();
         framePriority = priority;
         frameTimeNs = nowNs;
+        frameCallCount = 0;
         totalTimeoutMs = 0;
         CallFrame.writeHeader(frame, shardId, priority, 0);
-        int credit = sender.getCredit(priority);
-        int callCount = 0;
-        while (callCount < credit && receiver.hasCalls(priority) && frame.getLength() < TARGET_FRAME_BYTES) {
-            int previousLength = frame.getLength();
-            int servedCount =
-                    receiver.serveQuantum(priority, Math.min(MAX_CALLS_PER_QUANTUM, credit - callCount), nowNs, this);
-            // A quantum that refuses an expired frame adds no call.
-            callCount += frame.getLength() > previousLength ? servedCount : 0;
+    }
+
+    private void fillFrame() {
+        int credit = sender.getCredit(framePriority);
+        for (int callCount;
+                receiver.hasCalls(framePriority) && frame.getLength() < TARGET_FRAME_BYTES && (callCount = countUnclaimedCredit(credit)) > 0; ) {
+            receiver.serveQuantum(framePriority, Math.min(MAX_CALLS_PER_QUANTUM, callCount), frameTimeNs, this);
         }
+        reads.applyBudget(frameTimeNs);
+        for (ReadGroup<RelayedReads.Member> group;
+                frameCallCount < credit
+                        && frame.getLength() < TARGET_FRAME_BYTES
+                        && (group = reads.takeReadyGroup(framePriority, frameTimeNs)) != null; ) {
+            writeRead(group);
+        }
+    }
+
+    /** A read claims credit when it leaves the queue, unless it joins a group or its budget holds it. */
+    private int countUnclaimedCredit(int credit) {
+        if (frameCallCount + reads.countStartedGroups(framePriority) >= credit) {
+            reads.applyBudget(frameTimeNs);
+        }
+        return credit - frameCallCount - reads.countStartedGroups(framePriority);
+    }
+
+    private void writeRead(ReadGroup<RelayedReads.Member> group) {
+        ReadKey key = group.getKey();
+        int callId = forwardedCalls.addCall((reply, offset, length) -> reads.receiveReply(group, reply, offset, length));
+        CallFrame.writeCall(frame, callId, key.functionId(), key.partitionHash(), 0, 0, key.arguments(), key.flags());
+        positions.addCall(RelayedReads.getSeenPosition(group));
+        totalTimeoutMs += (group.getDeadlineNs() - frameTimeNs) / 1_000_000;
+        frameCallCount++;
+    }
+
+    private byte[] finishFrame() {
         positions.finishFrame(frame);
         byte[] bytes = frame.toByteArray();
         // With the longest timeout, an overloaded leader would execute calls whose replies come too late. With the
         // shortest, one client could make the calls of all others time out.
-        CallFrame.setTimeoutMs(bytes, (int) Math.max(1, totalTimeoutMs / Math.max(1, callCount)));
+        CallFrame.setTimeoutMs(bytes, (int) Math.max(1, totalTimeoutMs / Math.max(1, frameCallCount)));
         CallFrame.setClientCount(bytes, receiver.getStreamCount());
+        CallFrame.setLargeReplyBytes(bytes, reads.takeLargeReplyBytes());
         int refusedCallCount = (int) (receiver.getRefusedCallCount() - reportedRefusalCount);
         reportedRefusalCount = receiver.getRefusedCallCount();
-        sender.stampFrame(bytes, priority, callCount, receiver.getBacklogCallCount(), refusedCallCount);
+        sender.stampFrame(bytes, framePriority, frameCallCount, receiver.getBacklogCallCount(), refusedCallCount);
         return bytes;
     }
 }

@@ -1,12 +1,22 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.transport.read.ReadBudget;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Detects a crowd: many senders that together exceed a rate of frames. It reacts at the frame that proves one. */
+/**
+ * Detects a crowd: many senders that together exceed a rate of frames, or several that exceed a rate of large results. It
+ * reacts at the frame that proves one.
+ */
 final class CrowdDetector {
     /** Merging the frames of fewer senders saves little, because each sender already batches its own. */
     static final int MIN_SENDER_COUNT = 24;
+
+    /** Fewer readers of large results would each have a relay of their own, which merges nothing. */
+    static final int MIN_READER_COUNT = 8;
+
+    /** Below the budget for large results, so that readers which it limits remain a crowd. */
+    private static final int MIN_LARGE_BYTES_PER_SECOND = ReadBudget.LARGE_BYTES_PER_SECOND / 2;
 
     /** A crowd lasts this long after its last evidence, which covers a failover. */
     static final long HOLD_NS = 2_000_000_000;
@@ -19,6 +29,11 @@ final class CrowdDetector {
     private final int minFrameCount;
     private final int minSenderCount;
     private final Set<Object> senders = new HashSet<>();
+    private final int minReaderCount;
+    private final int minLargeBytes;
+    private final Set<Object> readers = new HashSet<>();
+    private long largeBytes;
+    private long readerWindowEndNs = Long.MIN_VALUE;
     private int frameCount;
     private long windowEndNs = Long.MIN_VALUE;
     private long busyEndNs = Long.MIN_VALUE;
@@ -28,6 +43,8 @@ final class CrowdDetector {
     CrowdDetector(int framesPerSecond, int shareCount) {
         this.minFrameCount = framesPerSecond / WINDOWS_PER_SECOND / shareCount;
         this.minSenderCount = Math.max(2, MIN_SENDER_COUNT / shareCount);
+        this.minReaderCount = Math.max(1, MIN_READER_COUNT / shareCount);
+        this.minLargeBytes = MIN_LARGE_BYTES_PER_SECOND / shareCount;
     }
 
     /** Creates a detector for nodes. Below the default rate it also needs fewer senders, so that a few nodes can test relays. */
@@ -49,6 +66,25 @@ final class CrowdDetector {
             busyEndNs = nowNs + HOLD_NS;
         }
         if (frameCount >= minFrameCount && senders.size() == minSenderCount) {
+            recordCrowd(nowNs);
+        }
+    }
+
+    /** Counts the bytes of the large results that reader reports in a frame. */
+    void recordLargeReplies(Object reader, int byteCount, long nowNs) {
+        if (byteCount == 0) {
+            return;
+        }
+        if (nowNs >= readerWindowEndNs) {
+            readerWindowEndNs = nowNs + 1_000_000_000;
+            largeBytes = 0;
+            readers.clear();
+        }
+        if (readers.size() < minReaderCount) {
+            readers.add(reader);
+        }
+        largeBytes += byteCount;
+        if (largeBytes >= minLargeBytes && readers.size() == minReaderCount) {
             recordCrowd(nowNs);
         }
     }

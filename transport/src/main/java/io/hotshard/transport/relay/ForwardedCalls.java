@@ -16,8 +16,15 @@ final class ForwardedCalls {
     /** Small enough that the table grows during the warm-up, so that a sale does not deoptimize its callers. */
     private static final int INITIAL_SLOT_COUNT = 4;
 
+    /** Takes the reply to a call that stands for several. */
+    @FunctionalInterface
+    interface ReplyHandler {
+        void handleReply(byte[] reply, int offset, int length);
+    }
+
     private final StreamReceiver<StreamConnection> receiver;
-    private @Nullable StreamConnection[] clients = new StreamConnection[INITIAL_SLOT_COUNT];
+    /** Each is a StreamConnection or a ReplyHandler. */
+    private @Nullable Object[] clients = new Object[INITIAL_SLOT_COUNT];
     /** The relay's call ID in the high half, and the client's in the low half. */
     private long[] callIdPairs = new long[INITIAL_SLOT_COUNT];
 
@@ -48,6 +55,14 @@ final class ForwardedCalls {
 
     /** Returns the ID under which to forward the call. */
     int addCall(StreamConnection client, int clientCallId, Priority priority) {
+        return fillSlot(client, clientCallId, priority);
+    }
+
+    int addCall(ReplyHandler handler) {
+        return fillSlot(handler, 0, Priority.NORMAL);
+    }
+
+    private int fillSlot(Object client, int clientCallId, Priority priority) {
         if (2 * callCount >= clients.length) {
             growTable();
         }
@@ -65,13 +80,17 @@ final class ForwardedCalls {
     /** Passes a reply to the client of callId, unless that call has been answered. */
     void answerCall(int callId, byte[] reply, int offset, int length) {
         int slot = callId & (clients.length - 1);
-        StreamConnection client = clients[slot];
+        Object client = clients[slot];
         if (client != null && getCallId(callIdPairs[slot]) == callId) {
             clients[slot] = null;
             callCount--;
-            receiver.addReply(client, (int) callIdPairs[slot], reply, offset, length);
-            if (highPriorityFlags[slot]) {
-                receiver.prioritizeAnswer(client);
+            if (client instanceof StreamConnection connection) {
+                receiver.addReply(connection, (int) callIdPairs[slot], reply, offset, length);
+                if (highPriorityFlags[slot]) {
+                    receiver.prioritizeAnswer(connection);
+                }
+            } else {
+                ((ReplyHandler) client).handleReply(reply, offset, length);
             }
         }
     }
@@ -91,10 +110,10 @@ final class ForwardedCalls {
 
     /** IDs that differ under the old mask also differ under the new one. */
     private void growTable() {
-        @Nullable StreamConnection[] oldClients = clients;
+        @Nullable Object[] oldClients = clients;
         long[] oldPairs = callIdPairs;
         boolean[] oldFlags = highPriorityFlags;
-        clients = new StreamConnection[2 * oldClients.length];
+        clients = new Object[2 * oldClients.length];
         callIdPairs = new long[clients.length];
         highPriorityFlags = new boolean[clients.length];
         for (int oldSlot = 0; oldSlot < oldClients.length; oldSlot++) {

@@ -49,7 +49,7 @@ final class LeaderEndpoint {
     void recordDirectCalls(StreamConnection client, byte[] frame, long nowNs) {
         int shardId = Frames.getShardId(frame);
         if (context.hasShard(shardId) && !CallFrame.isProbe(frame)) {
-            ensureShard(shardId).recordFrame(client, frame.length, nowNs);
+            ensureShard(shardId).recordFrame(client, frame, nowNs);
         }
     }
 
@@ -97,9 +97,10 @@ final class LeaderEndpoint {
             this.shardId = shardId;
         }
 
-        synchronized void recordFrame(StreamConnection client, int byteCount, long nowNs) {
+        synchronized void recordFrame(StreamConnection client, byte[] frame, long nowNs) {
             detector.recordFrame(client, nowNs);
-            updateCrowd(byteCount, nowNs);
+            detector.recordLargeReplies(client, CallFrame.getLargeReplyBytes(frame), nowNs);
+            updateCrowd(frame.length, nowNs);
             if (crowdLoad > 0 && redirectedClients.add(client)) {
                 client.sendFrame(new RelayFrame(Kind.REDIRECT, shardId, 0, crowdLoad, new byte[0]).encodeFrame());
             }

@@ -44,6 +44,11 @@ final class RelayContext {
         return function != null && function.getPriority() == Priority.HIGH;
     }
 
+    boolean isReadOnly(int functionId) {
+        TransactionFunction<?, ?> function = host.getCatalog().findFunction(functionId);
+        return function != null && function.isReadOnly();
+    }
+
     void sendFrame(int peerNodeId, byte[] frame) {
         host.getNetwork().sendFrame(peerNodeId, frame);
     }

@@ -25,7 +25,7 @@ public interface RelayHost {
     /** Returns the bytes that the queues and answers of all relays of this node divide. */
     long getHeapLimitBytes();
 
-    /** Returns the current application, which gives the priority of each function. */
+    /** Returns the current application, which gives the priority of each function, and whether it is read-only. */
     Catalog getCatalog();
 
     /**

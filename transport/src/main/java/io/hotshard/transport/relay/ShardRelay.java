@@ -1,5 +1,7 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.transport.read.ReadBudget;
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.protocol.CallError;
@@ -61,6 +63,7 @@ final class ShardRelay {
     private final StreamReceiver<StreamConnection> receiver;
     private final StreamSender sender = new StreamSender();
     private final ForwardedCalls forwardedCalls;
+    private final RelayedReads reads;
     private final CallForwarder forwarder;
     private final ExportForwarder exports;
     private final CrowdDetector detector;
@@ -96,11 +99,14 @@ final class ShardRelay {
         this.sessionId = sessionId;
         this.receiver = new StreamReceiver<>(shardId, MIN_SHARE_BYTES, context::isHighPriority);
         this.forwardedCalls = new ForwardedCalls(receiver);
-        this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls);
         this.exports = new ExportForwarder(shardId, forwardedCalls);
         // A follower that serves as a detour can have all the clients, and not only a relay's share.
         List<Integer> relayNodeIds = context.directory.getRelayNodeIds(shardId);
         int shareCount = relayNodeIds.contains(context.nodeId) ? relayNodeIds.size() : 1;
+        ReadBudget<RelayedReads.Member> budget = new ReadBudget<>(() -> sender.getStatus().readLimits(), shareCount);
+        this.reads = new RelayedReads(receiver, budget);
+        this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls, reads, context::isReadOnly);
+        receiver.setLeaderReadLimits(ReadLimits.NONE);
         this.detector = new CrowdDetector(context.framesPerSecond, shareCount);
         this.replicaNodeIds = context.directory.getReplicaNodeIds(shardId);
         this.tracker = createTracker(replicaNodeIds, leaderNodeId, nowNs);
@@ -135,11 +141,13 @@ final class ShardRelay {
     /** relayCount is the number of shards for which this node relays. */
     void receiveCalls(StreamConnection client, byte[] frame, int relayCount, long nowNs) {
         long shareBytes = Math.max(MIN_SHARE_BYTES, context.host.getHeapLimitBytes() / relayCount);
-        receiver.setMaxQueuedBytes(shareBytes / 3 * 2);
+        reads.setMaxBytes(shareBytes / 3);
+        receiver.setMaxQueuedBytes(shareBytes / 3 * 2 - Math.min(shareBytes / 3, reads.getUsedBytes()));
         receiver.setMaxAnswerBytes(shareBytes / 3);
         startWaitIfIdle(nowNs);
         receiver.offerFrame(client, frame, nowNs);
         detector.recordFrame(client, nowNs);
+        detector.recordLargeReplies(client, CallFrame.getLargeReplyBytes(frame), nowNs);
         recentClients.add(client);
         forwarder.recordFrame(client, nowNs);
     }
@@ -157,6 +165,7 @@ final class ShardRelay {
         ReplyFrame replies = new ReplyFrame(frame.payload());
         if (replica == destination) {
             receiver.setPosition(replies.getPosition());
+            reads.setLeaderPosition(replies.getPosition());
         }
         while (replies.hasNextReply()) {
             replies.readNextReply();
@@ -169,6 +178,7 @@ final class ShardRelay {
             sender.receiveStatus(replies.getStatus(), nowNs);
             if (replies.getStatus().ackedSequence() != 0) {
                 receiver.setLeaderOverloaded(replies.getStatus().overloaded());
+                receiver.setLeaderReadLimits(replies.getStatus().readLimits());
                 reviewClients(frame.crowdLoad(), nowNs);
                 long leaderIntervalNs = replies.getStatus().intervalUs() * 1000L;
                 receiver.setIntervalNs(computeAnswerIntervalNs(leaderIntervalNs));
@@ -193,6 +203,10 @@ final class ShardRelay {
             sweepCallIdLimit = forwardedCalls.getNextCallId();
             nextSweepNs = nowNs + SESSION_TIMEOUT_NS;
         }
+        if (nowNs >= reads.getWakeTimeNs(nowNs)) {
+            startWaitIfIdle(nowNs);
+            reads.applyBudget(nowNs);
+        }
         long deadlineNs = Long.MAX_VALUE;
         if (hasCalls()) {
             updateReplicas(nowNs);
@@ -206,12 +220,13 @@ final class ShardRelay {
                         Math.min(deadlineNs, forwarder.sendDueBurst(burst -> leader.sendBurst(burst, hasCrowd), nowNs));
             }
         }
-        return Math.min(deadlineNs, receiver.poll(nowNs));
+        return Math.min(Math.min(deadlineNs, reads.getWakeTimeNs(nowNs)), receiver.poll(nowNs));
     }
 
     /** Answers every call. */
     void closeSession(long nowNs) {
         forwardedCalls.answerCallsBelow(Integer.MAX_VALUE, NO_REPLY);
+        reads.refuseAll(NOT_FORWARDED);
         exports.refuseRequests(NOT_FORWARDED);
         receiver.refuseAll(NOT_FORWARDED, nowNs);
     }
@@ -223,8 +238,9 @@ final class ShardRelay {
         }
     }
 
+    /** The reads that their budget holds do not wait for the leader. */
     private boolean hasCalls() {
-        return !receiver.isEmpty() || !exports.isEmpty() || !forwardedCalls.isEmpty();
+        return !receiver.isEmpty() || reads.hasReadyGroups() || !exports.isEmpty() || !forwardedCalls.isEmpty();
     }
 
     private long computeAnswerIntervalNs(long leaderIntervalNs) {

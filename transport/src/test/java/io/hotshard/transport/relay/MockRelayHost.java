@@ -1,5 +1,10 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.api.Application;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.Result;
+import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Catalog;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.FrameType;
@@ -15,9 +20,33 @@ import java.util.function.LongSupplier;
 final class MockRelayHost implements RelayHost, Clock {
     record SentFrame(int nodeId, RelayFrame frame) {}
 
+    public record Key(long id) {}
+
+    private static final PartitionKind KIND = PartitionKind.define("key");
+
+    static final TransactionFunction<Key, Key> READ = defineFunction("read").reads((context, key) -> Result.ok(key));
+    static final TransactionFunction<Key, Key> OTHER_READ = defineFunction("otherRead").reads((context, key) -> Result.ok(key));
+    static final TransactionFunction<Key, Key> WRITE = defineFunction("write").writes((context, key) -> Result.ok(key));
+
+    private static final Catalog CATALOG = new Catalog(new Application() {
+        @Override
+        public List<Table<?>> getTables() {
+            return List.of();
+        }
+
+        @Override
+        public List<TransactionFunction<?, ?>> getFunctions() {
+            return List.of(READ, OTHER_READ, WRITE);
+        }
+    });
+
     final List<SentFrame> sentFrames = new ArrayList<>();
     private final List<Runnable> polls = new ArrayList<>();
     private long nowNs = 1;
+
+    private static TransactionFunction.Builder<Key, Key> defineFunction(String name) {
+        return TransactionFunction.define(name, Key.class, Key.class).homeIn(KIND, Key::id);
+    }
 
     void advanceMs(int durationMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
@@ -62,7 +91,7 @@ final class MockRelayHost implements RelayHost, Clock {
 
     @Override
     public Catalog getCatalog() {
-        throw new AssertionError("only a HIGH frame needs the catalog");
+        return CATALOG;
     }
 
     @Override

@@ -1,0 +1,166 @@
+package io.hotshard.client.core;
+
+import static io.hotshard.client.EchoApplication.READ;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Result;
+import io.hotshard.client.EchoApplication;
+import io.hotshard.client.EchoApplication.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WatchTableTest {
+    private static final EncodedCall CALL = EncodedCall.encodeCall(READ, new Message(7, ""));
+
+    private final FakeCluster cluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+    private final WatchTable watches = new WatchTable(
+            call -> cluster.client.submitCall(call, MILLISECONDS.toNanos(FakeCluster.TIMEOUT_MS)),
+            cluster,
+            new SplittableRandom(1));
+
+    private final class Recorder implements WatchListener<Result<Message>> {
+        final List<String> events = new ArrayList<>();
+        final Watcher<Result<Message>> watch = new Watcher<>(this);
+
+        Recorder(long intervalMs) {
+            watches.addWatcher(CALL, READ.getResultCodec(), MILLISECONDS.toNanos(intervalMs), watch);
+        }
+
+        @Override
+        public void handleResult(Result<Message> result) {
+            events.add(result.getValue().text());
+        }
+
+        @Override
+        public void handleError(CallException error) {
+            events.add(error.getErrorCode().name());
+        }
+    }
+
+    @BeforeEach
+    void setFirstState() {
+        setState("first");
+    }
+
+    @Test
+    void pollsOnceForAllWatchersAndDeliversOnlyChanges() {
+        List<Recorder> recorders =
+                Stream.generate(() -> new Recorder(100)).limit(10_000).toList();
+        advanceMs(450);
+        setState("second");
+        advanceMs(500);
+
+        assertEquals(10, cluster.attempts.size());
+        recorders.forEach(recorder -> assertEquals(List.of("first", "second"), recorder.events));
+        assertEquals(50, (cluster.nowNs - recorders.get(0).watch.getLastPollStartNs()) / 1e6, 2);
+    }
+
+    @Test
+    void givesNewWatcherNeitherLastResultNorThatOfRunningPoll() {
+        Recorder first = new Recorder(100);
+        advanceMs(50);
+        cluster.leaderScript = attempt -> null;
+        advanceMs(100);
+        setState("third");
+        Recorder second = new Recorder(100);
+        assertEquals(Long.MIN_VALUE, second.watch.getLastPollStartNs());
+        cluster.attempts.get(1).sendReply(encodeState("second"));
+        advanceMs(100);
+
+        assertEquals(List.of("first", "second", "third"), first.events);
+        assertEquals(List.of("third"), second.events);
+    }
+
+    @Test
+    void startsNoPollWhileAnotherRuns() {
+        List<PendingCall<?>> polls = new ArrayList<>();
+        WatchTable table = new WatchTable(polls::add, cluster, new SplittableRandom(1));
+        for (int index = 0; index < 10; index++) {
+            table.addWatcher(CALL, READ.getResultCodec(), MILLISECONDS.toNanos(100), new Watcher<>(result -> {}));
+            table.startDuePolls();
+            cluster.advanceMs(200);
+        }
+
+        assertEquals(1, polls.size());
+    }
+
+    @Test
+    void pollsEarlyForNewWatchersAtMostAtMinimumInterval() {
+        Recorder first = new Recorder(60_000);
+        advanceMs(1_000);
+        List<Recorder> recorders = new ArrayList<>();
+        for (int index = 0; index < 1_000; index++) {
+            recorders.add(new Recorder(60_000));
+            advanceMs(1);
+        }
+        advanceMs(101);
+
+        assertEquals(12, cluster.attempts.size());
+        assertEquals(List.of("first"), first.events);
+        recorders.forEach(recorder -> assertEquals(List.of("first"), recorder.events));
+    }
+
+    @Test
+    void reportsErrorOnceAndThenRepeatsUnchangedResult() {
+        Recorder recorder = new Recorder(100);
+        advanceMs(50);
+        cluster.leaderScript = attempt -> FakeCluster.encodeError(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED);
+        advanceMs(5_000);
+        assertTrue(cluster.attempts.size() < 20, "attemptCount=" + cluster.attempts.size());
+        setState("first");
+        advanceMs(1_100);
+
+        assertEquals(List.of("first", "FUNCTION_FAILED", "first"), recorder.events);
+    }
+
+    @Test
+    void stopsPollingAfterLastWatcherCloses() {
+        Recorder first = new Recorder(100);
+        Recorder second = new Recorder(100);
+        advanceMs(50);
+        first.watch.close();
+        setState("second");
+        advanceMs(100);
+        second.watch.close();
+        advanceMs(1_000);
+
+        assertEquals(List.of("first"), first.events);
+        assertEquals(List.of("first", "second"), second.events);
+        assertEquals(2, cluster.attempts.size());
+        assertEquals(Long.MAX_VALUE, watches.getNextPollNs());
+    }
+
+    @Test
+    void servesOtherWatchersWhenListenerThrows() {
+        watches.addWatcher(CALL, READ.getResultCodec(), MILLISECONDS.toNanos(100), new Watcher<>(result -> {
+            throw new IllegalStateException("expected by the test");
+        }));
+        Recorder recorder = new Recorder(100);
+        advanceMs(50);
+
+        assertEquals(List.of("first"), recorder.events);
+    }
+
+    private void setState(String text) {
+        cluster.leaderScript = attempt -> encodeState(text);
+    }
+
+    private static byte[] encodeState(String text) {
+        return EchoApplication.encodeReply(new Message(7, text));
+    }
+
+    private void advanceMs(int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            watches.startDuePolls();
+            cluster.advanceMs(1);
+        }
+    }
+}
