@@ -47,7 +47,8 @@ export class Batcher {
     const { requestId, call } = request;
     if (call && (this.#openBatch || this.#isBusy())) {
       const cancelField = call.isCancellation ? '"cancel":true,' : "";
-      const text = `{"function":${JSON.stringify(call.functionName)},"requestId":"${requestId}",${cancelField}"arguments":${call.argumentsJson}}`;
+      const idField = call.isPoll ? "" : `"requestId":"${requestId}",`;
+      const text = `{"function":${JSON.stringify(call.functionName)},${idField}${cancelField}"arguments":${call.argumentsJson}}`;
       const byteCount = Buffer.byteLength(text) + 1;
       // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
       if (byteCount < MAX_BATCH_BYTES / 8 && call.argumentsJson.startsWith("{")) {

@@ -10,6 +10,7 @@ import { getInitialOutcome, MAX_DELAY_MS, PendingCall, type CallContext } from "
 import { createRequestId, isRequestId } from "./request-id.js";
 import { RetryBudget } from "./retry.js";
 import { Transport, type Request } from "./transport.js";
+import { WatchTable, type WatchOptions } from "./watch.js";
 
 /** A call with a short timeout still has time for attempts on this many nodes. */
 const MIN_ATTEMPTS_PER_TIMEOUT = 3;
@@ -59,6 +60,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
   readonly #pendingCalls = new Set<AbortController>();
   readonly #feedContext: FeedContext;
   readonly #closure = new AbortController();
+  readonly #watches = new WatchTable((name, json) => this.#pollFunction(name, json), this.#closure.signal);
 
   constructor(cluster: ClusterConfig, options: ClientOptions = {}) {
     const { timeoutMs = 10_000, attemptTimeoutMs = 3000, maxPendingCalls = 10_000, singleDelivery = false } = options;
@@ -111,6 +113,20 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
   }
 
   /**
+   * Iterates over the current result of a read-only function, and then each changed result. It can skip results, but never
+   * yields an earlier one. All watches of the same arguments and interval share their polls and their result objects. It
+   * outlasts failures of the cluster, and throws a {@link HotshardError} that a retry cannot fix.
+   */
+  watchFunction<Name extends keyof Application & string>(
+    functionName: Name,
+    functionArguments: Application[Name]["arguments"],
+    options: WatchOptions = {},
+  ): AsyncIterable<Application[Name]["result"]> {
+    const results = this.#watches.watchRead(functionName, formatJson(functionArguments), options);
+    return results as AsyncIterable<Application[Name]["result"]>;
+  }
+
+  /**
    * Iterates over the committed changes of tables. The feed includes every commit that follows its first page, which must
    * arrive within timeoutMs. It then outlasts failures of the cluster.
    */
@@ -132,6 +148,17 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     this.#discovery.close();
     this.#pendingCalls.forEach((call) => call.abort("CANCELLED"));
     this.#transport.close();
+  }
+
+  async #pollFunction(functionName: string, argumentsJson: string): Promise<object> {
+    const request = { requestId: createRequestId(), call: { functionName, argumentsJson, isPoll: true } };
+    try {
+      return await this.#executeRequest(request, {});
+    } catch (error) {
+      throw error instanceof HotshardError && error.code === "INVALID_REQUEST_ID"
+        ? new HotshardError("INVALID_ARGUMENT", "NOT_APPLIED", "", `${functionName} writes, so it cannot be watched`)
+        : error;
+    }
   }
 
   async #executeRequest(request: Request, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<object> {

@@ -10,3 +10,4 @@ export { readClusterFile, type ClusterConfig } from "./cluster.js";
 export { HotshardError, type ErrorCode, type Outcome } from "./errors.js";
 export { createRequestId, deriveRequestId } from "./request-id.js";
 export type { Ticketing } from "./ticketing.js";
+export type { WatchOptions } from "./watch.js";

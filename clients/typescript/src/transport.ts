@@ -16,7 +16,13 @@ const STORABLE_CODES = new Set(["INVALID_ARGUMENT", "TOO_LARGE", "FUNCTION_FAILE
 export interface Request {
   readonly requestId: string;
   /** Absent in a request for the OpenAPI description. */
-  readonly call?: { readonly functionName: string; readonly argumentsJson: string; readonly isCancellation?: boolean };
+  readonly call?: {
+    readonly functionName: string;
+    readonly argumentsJson: string;
+    readonly isCancellation?: boolean;
+    /** A watch's poll is sent without requestId, so that a node refuses it if the function writes. */
+    readonly isPoll?: boolean;
+  };
 }
 
 export interface Failure {
@@ -76,7 +82,7 @@ export class Transport {
     return this.#sendRequest(
       nodeUrl,
       path,
-      { "idempotency-key": requestId, ...(isSingleDelivery && SINGLE_DELIVERY_HEADERS) },
+      { ...(!call?.isPoll && { "idempotency-key": requestId }), ...(isSingleDelivery && SINGLE_DELIVERY_HEADERS) },
       call?.argumentsJson,
       (response) => readResponse(response, isSingleDelivery),
       signal,

@@ -1,21 +1,21 @@
 package io.hotshard.client;
 
-import io.hotshard.api.codec.Decoder;
-import io.hotshard.client.core.CallException;
-import io.hotshard.client.core.EncodedCall;
-import io.hotshard.client.core.Watch;
-import io.hotshard.client.core.WatchListener;
-import io.hotshard.client.core.WatchTable;
-import io.hotshard.client.core.Watcher;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.Decoder;
+import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.IncompleteCalls;
 import io.hotshard.client.core.LatestPositions;
 import io.hotshard.client.core.PendingCall;
 import io.hotshard.client.core.SeenPositions;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
+import io.hotshard.client.core.WatchTable;
+import io.hotshard.client.core.Watcher;
 import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.SystemClock;
 import io.netty.channel.EventLoop;
@@ -123,7 +123,9 @@ final class CoreDriver {
                 new SplittableRandom(SEED_SOURCE.nextLong()));
         long pollTimeoutNs = TimeUnit.NANOSECONDS.convert(options.timeout());
         this.watches = new WatchTable(
-                call -> submitCall(call, pollTimeoutNs), SystemClock.INSTANCE, new SplittableRandom(SEED_SOURCE.nextLong()));
+                call -> submitCall(call, pollTimeoutNs),
+                SystemClock.INSTANCE,
+                new SplittableRandom(SEED_SOURCE.nextLong()));
         this.core = coreFactory.apply(seedAddresses);
         eventLoop.execute(pollTask);
         eventLoop.terminationFuture().addListener(terminationListener);

@@ -1,8 +1,5 @@
 package io.hotshard.client;
 
-import io.hotshard.client.core.Watch;
-import io.hotshard.client.core.WatchListener;
-import io.hotshard.client.core.WatchTable;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -21,6 +18,9 @@ import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.ExportRange;
 import io.hotshard.client.core.FunctionCall;
 import io.hotshard.client.core.SeenPositions;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
+import io.hotshard.client.core.WatchTable;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
@@ -173,7 +173,8 @@ public final class HotshardClient implements AutoCloseable {
     public CompletableFuture<byte[]> forwardCall(
             EncodedCall call, @Nullable RequestId requestId, SeenPositions positions) {
         CompletableFuture<byte[]> future = new CompletableFuture<>();
-        FunctionCall<byte[]> forwardedCall = new FunctionCall<>(call, FunctionCall.RESULT_COPIER, requestId, new FutureCallback<>(future));
+        FunctionCall<byte[]> forwardedCall =
+                new FunctionCall<>(call, FunctionCall.RESULT_COPIER, requestId, new FutureCallback<>(future));
         forwardedCall.bindPositions(positions);
         driver.submitCall(forwardedCall, defaultTimeoutNs);
         return future;
@@ -209,7 +210,7 @@ public final class HotshardClient implements AutoCloseable {
     /** Starts a watch for a proxy. The watches with equal decoders share each decoded result. */
     public <T> Watch watchCall(
             String functionName, EncodedCall call, Decoder<T> decoder, Duration interval, WatchListener<T> listener) {
-        WatchTable.validateWatch(functionName, call, interval);
+        WatchTable.validateWatch(functionName, call.isReadOnly(), interval);
         return driver.startWatch(call, decoder, interval.toNanos(), Objects.requireNonNull(listener, "listener"));
     }
 

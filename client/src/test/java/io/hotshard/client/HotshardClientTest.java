@@ -1,9 +1,5 @@
 package io.hotshard.client;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import io.hotshard.client.core.Watch;
-import io.hotshard.client.core.WatchListener;
 import static io.hotshard.client.EchoApplication.ECHO;
 import static io.hotshard.client.EchoApplication.ENTRIES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -20,6 +16,8 @@ import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
 import io.hotshard.protocol.ExportFrame;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
@@ -28,7 +26,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -75,17 +75,18 @@ class HotshardClientTest {
     @Test
     void watchesReadUntilClientCloses() throws InterruptedException {
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-        Watch watch = client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(100), new WatchListener<>() {
-            @Override
-            public void handleResult(Result<Message> result) {
-                events.add(result.getValue());
-            }
+        Watch watch =
+                client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(100), new WatchListener<>() {
+                    @Override
+                    public void handleResult(Result<Message> result) {
+                        events.add(result.getValue());
+                    }
 
-            @Override
-            public void handleError(CallException error) {
-                events.add(error.getErrorCode());
-            }
-        });
+                    @Override
+                    public void handleError(CallException error) {
+                        events.add(error.getErrorCode());
+                    }
+                });
         assertEquals(MESSAGE, events.take());
         long firstPollNs = watch.getLastPollStartNs();
         while (watch.getLastPollStartNs() == firstPollNs) {
@@ -97,8 +98,12 @@ class HotshardClientTest {
 
     @Test
     void refusesToWatchWriteOrAtShortInterval() {
-        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.watchFunction(ECHO, MESSAGE, Duration.ofSeconds(1), result -> {}));
-        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(99), result -> {}));
+        assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> client.watchFunction(ECHO, MESSAGE, Duration.ofSeconds(1), result -> {}));
+        assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(99), result -> {}));
     }
 
     @Test

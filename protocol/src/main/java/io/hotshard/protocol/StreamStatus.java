@@ -39,8 +39,27 @@ public record StreamStatus(
     static final int ENCODED_BYTES = 2 + 6 * Integer.BYTES + Long.BYTES + ReadLimits.ENCODED_BYTES;
 
     /** Creates a status that limits no reads. */
-    public StreamStatus(boolean busy, boolean overloaded, int ackedSequence, int highCredit, int normalCredit, int reserveCredit, long timeNs, int intervalUs, int serviceDurationMs) {
-        this(busy, overloaded, ackedSequence, highCredit, normalCredit, reserveCredit, timeNs, intervalUs, serviceDurationMs, ReadLimits.NONE);
+    public StreamStatus(
+            boolean busy,
+            boolean overloaded,
+            int ackedSequence,
+            int highCredit,
+            int normalCredit,
+            int reserveCredit,
+            long timeNs,
+            int intervalUs,
+            int serviceDurationMs) {
+        this(
+                busy,
+                overloaded,
+                ackedSequence,
+                highCredit,
+                normalCredit,
+                reserveCredit,
+                timeNs,
+                intervalUs,
+                serviceDurationMs,
+                ReadLimits.NONE);
     }
 
     public int getCredit(Priority priority) {

@@ -17,6 +17,7 @@ import io.hotshard.server.deploy.ApplicationHost;
 import io.hotshard.server.feed.ChangesRoute;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.http.WatchRoute;
 import io.hotshard.server.net.ConnectionLimit;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
@@ -175,6 +176,7 @@ public final class Server implements AutoCloseable {
                         node::getLeaderCallsPerSecond,
                         node.getHttpCallMonitor())
                 .addTo(router);
+        new WatchRoute(applications::getFrontEndSchemas, forwardingClients::getCurrentLoopClient).addTo(router);
         new NodeListRoute(node::getClusterState).addTo(router);
         applications.addRoutes(router);
         quarantines.addRoutes(router);

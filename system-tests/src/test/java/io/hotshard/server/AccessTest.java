@@ -46,7 +46,7 @@ final class AccessTest {
     private static final String PUBLIC_ROUTES =
             "(GET|HEAD) (/metrics|/health(/live|/ready)?|/console(/[a-z-]+\\.(css|js|svg))?)";
     private static final String APPLICATION_ROUTES =
-            "POST /v1/functions/?|(GET|HEAD) /v1/(openapi\\.json|nodes|console/snapshot)";
+            "POST /v1/functions/?|(GET|HEAD) /v1/(openapi\\.json|nodes|watch/|console/snapshot)";
 
     private static TestCluster cluster;
     private static List<String> tokens;

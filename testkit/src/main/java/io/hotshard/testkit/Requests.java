@@ -72,9 +72,14 @@ public final class Requests {
 
     /** Starts count identical reads at random times within maxDelayMs, so that clients and relays merge some. */
     public <A extends Record, V extends Record> void submitIdenticalReads(
-            TransactionFunction<A, V> function, A arguments, int count, int maxDelayMs, Consumer<CallOutcome<V>> listener) {
+            TransactionFunction<A, V> function,
+            A arguments,
+            int count,
+            int maxDelayMs,
+            Consumer<CallOutcome<V>> listener) {
         for (int index = 0; index < count && pendingCallCount < MAX_PENDING_CALLS_FOR_READS; index++) {
-            new Request<>(function, arguments, listener, false).scheduleCall(random.nextLong(maxDelayMs * EventQueue.MS + 1));
+            new Request<>(function, arguments, listener, false)
+                    .scheduleCall(random.nextLong(maxDelayMs * EventQueue.MS + 1));
         }
     }
 

@@ -1,10 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.client.core.EncodedCall;
-import io.hotshard.client.core.Watch;
-import io.hotshard.client.core.WatchListener;
-import io.hotshard.client.core.WatchTable;
-import io.hotshard.client.core.Watcher;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
@@ -12,8 +7,13 @@ import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.Connector;
+import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.PendingCall;
 import io.hotshard.client.core.SeenPositions;
+import io.hotshard.client.core.Watch;
+import io.hotshard.client.core.WatchListener;
+import io.hotshard.client.core.WatchTable;
+import io.hotshard.client.core.Watcher;
 import io.hotshard.protocol.Directory;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.hotshard.transport;
 
-import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ReadLimits;
 
 /**
  * Decides when each stream is answered. Replies leave as soon as they are released. An acknowledgement, a credit or a
@@ -214,7 +214,7 @@ final class AnswerScheduler {
                         nowNs < highPriorityOverloadEndNs,
                         intervalNs,
                         serviceTimer.getServiceDurationNs(nowNs),
- readLimits,
+                        readLimits,
                         nowNs),
                 position,
                 maxRetainedBytes);

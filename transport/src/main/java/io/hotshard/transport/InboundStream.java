@@ -1,6 +1,5 @@
 package io.hotshard.transport;
 
-import io.hotshard.protocol.ReadLimits;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
@@ -10,6 +9,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayDeque;
@@ -220,7 +220,7 @@ final class InboundStream<C extends StreamConnection> {
                 nowNs,
                 (int) (intervalNs / 1000),
                 (int) Math.min(Integer.MAX_VALUE, serviceDurationNs / 1_000_000),
- readLimits);
+                readLimits);
     }
 
     /** Keeps an array of at most maxRetainedBytes for the next answer. */

@@ -41,7 +41,9 @@ final class ReadLimiter {
             stream.servedReadCount = 0;
         }
         double periodsPerSecond = 1e9 / durationNs;
-        writesPerSecond = Math.max(writeCount * periodsPerSecond, writesPerSecond * Math.pow(WRITE_RATE_DECAY_PER_SECOND, durationNs / 1e9));
+        writesPerSecond = Math.max(
+                writeCount * periodsPerSecond,
+                writesPerSecond * Math.pow(WRITE_RATE_DECAY_PER_SECOND, durationNs / 1e9));
         boolean hasReadBacklog = writesPerSecond >= MIN_PROTECTED_WRITES_PER_SECOND
                 && readCount > 2 * writeCount
                 && backlogCallCount > (double) (readCount + writeCount) * CreditWindow.TARGET_DELAY_NS / durationNs;

@@ -1,10 +1,10 @@
 package io.hotshard.transport;
 
-import io.hotshard.protocol.ReadLimits;
 import io.hotshard.api.Priority;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
 import java.util.IdentityHashMap;

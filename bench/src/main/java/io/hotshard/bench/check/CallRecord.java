@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param expectedError set if the call is invalid on purpose, so that it must be refused and have no effect
  * @param startNs a time before the call was sent, on the clock of the whole history
  * @param endNs a time after the call ended
+ * @param watchId set for a result of a watch, whose startNs is that of the watch
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record CallRecord(
@@ -30,7 +31,8 @@ record CallRecord(
         long startNs,
         long endNs,
         @Nullable JsonNode result,
-        @Nullable Failure error) {
+        @Nullable Failure error,
+        @Nullable Long watchId) {
     enum Phase {
         /** Faults are allowed, and a request may end without a result. */
         LOAD,

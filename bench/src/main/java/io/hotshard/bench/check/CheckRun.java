@@ -45,7 +45,13 @@ final class CheckRun {
         List<RequestSource> workerSources = sources.stream()
                 .flatMap(source -> Collections.nCopies(source.getWorkerCount(), source).stream())
                 .toList();
-        runConcurrently(workerSources.size(), workerIndex -> runWorker(workerSources.get(workerIndex), isLoadOver));
+        runConcurrently(workerSources.size() + sources.size(), index -> {
+            if (index < sources.size()) {
+                new ReadCrowd(recorder, sources.get(index), isLoadOver).runWorkers();
+            } else {
+                runWorker(workerSources.get(index - sources.size()), isLoadOver);
+            }
+        });
     }
 
     /** Ends the history. Returns a violation if a request got no result within recoveryTimeout, and otherwise none. */

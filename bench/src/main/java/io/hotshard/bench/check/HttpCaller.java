@@ -1,5 +1,7 @@
 package io.hotshard.bench.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.Call;
 import io.hotshard.api.ErrorCode;
@@ -11,14 +13,19 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.http.SingleDelivery;
+import io.hotshard.server.http.WatchRoute;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.Flow;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +38,43 @@ final class HttpCaller implements Caller {
     private static final int MEAN_CALLS_PER_NODE = 500;
 
     private record ErrorBody(ErrorCode error, String message, Outcome outcome) {}
+
+    /** Passes on the data of each server-sent event that is named result. */
+    private static final class ResultEventParser implements Flow.Subscriber<String> {
+        private final Consumer<String> dataConsumer;
+        private boolean isResult;
+        private @Nullable String data;
+
+        ResultEventParser(Consumer<String> dataConsumer) {
+            this.dataConsumer = dataConsumer;
+        }
+
+        @Override
+        public void onSubscribe(Flow.Subscription subscription) {
+            subscription.request(Long.MAX_VALUE);
+        }
+
+        @Override
+        public void onNext(String line) {
+            if (line.startsWith("event: ")) {
+                isResult = line.equals("event: result");
+            } else if (line.startsWith("data: ")) {
+                data = line.substring("data: ".length());
+            } else if (line.isEmpty() && isResult && data != null) {
+                dataConsumer.accept(data);
+                data = null;
+                isResult = false;
+            } else {
+                data = null;
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onComplete() {}
+    }
 
     private final ClusterFile cluster;
     private final HttpClient client;
@@ -63,6 +107,24 @@ final class HttpCaller implements Caller {
             return RecordJson.parseResult(call.function(), response.body());
         }
         throw parseError(response);
+    }
+
+    @Override
+    public <A extends Record, V extends Record> void watchCall(
+            Call<A, V> call, Duration duration, Consumer<Result<V>> listener) throws InterruptedException {
+        String arguments = URLEncoder.encode(new String(RecordJson.formatRecord(call.arguments()), UTF_8), UTF_8);
+        URI uri = URI.create(node.httpUrl() + WatchRoute.PATH + call.function().getName() + "?arguments=" + arguments);
+        HttpRequest request = HttpRequest.newBuilder(uri)
+                .header("Authorization", "Bearer " + cluster.token())
+                .build();
+        ResultEventParser parser = new ResultEventParser(
+                json -> listener.accept(RecordJson.parseResult(call.function(), json.getBytes(UTF_8))));
+        Future<?> response = client.sendAsync(request, HttpResponse.BodyHandlers.fromLineSubscriber(parser));
+        try {
+            Thread.sleep(duration);
+        } finally {
+            response.cancel(true);
+        }
     }
 
     @Override

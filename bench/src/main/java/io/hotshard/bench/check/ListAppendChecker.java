@@ -11,7 +11,9 @@ import io.hotshard.testkit.history.HistoryChecker;
 import io.hotshard.testkit.history.Transaction;
 import io.hotshard.testkit.listappend.ListAppendApplication.Observations;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Passes the calls of a list-append group to the simulator's {@link HistoryChecker}. */
 final class ListAppendChecker {
@@ -27,6 +29,25 @@ final class ListAppendChecker {
         List<String> violations = new ArrayList<>(HistoryChecker.findViolations(attempts));
         if (hasFinalRead) {
             violations.addAll(HistoryChecker.findLostScheduledCalls(attempts));
+        }
+        violations.addAll(findWatchViolations(calls));
+        return violations;
+    }
+
+    /** The file has each watch's results in order. A watch reads one list, which must never become shorter. */
+    private static List<String> findWatchViolations(List<CallRecord> calls) {
+        List<String> violations = new ArrayList<>();
+        Map<Long, Integer> lengthsByWatchId = new HashMap<>();
+        for (CallRecord call : calls) {
+            if (call.watchId() != null) {
+                int length = parseAttempt(call).observedLists().stream()
+                        .mapToInt(List::size)
+                        .sum();
+                Integer previousLength = lengthsByWatchId.put(call.watchId(), length);
+                if (previousLength != null && length < previousLength) {
+                    violations.add("a watch went back from a list of length=" + previousLength + ": " + call);
+                }
+            }
         }
         return violations;
     }

@@ -5,17 +5,21 @@ import io.hotshard.testkit.history.Transaction;
 import io.hotshard.testkit.listappend.ListAppendApplication;
 import io.hotshard.testkit.listappend.TransactionGenerator;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One group of list-append transactions, on the partitions from groupId on. */
 final class ListAppendSource implements RequestSource {
     private static final int PARTITION_COUNT = 8;
     private static final int WINDOW_KEY_COUNT = 3;
+    private static final int READ_BURST_SIZE = 8;
     private static final double READ_ONLY_FRACTION = 0.4;
 
     private final int workerCount;
     private final long groupId;
     private final TransactionGenerator generator;
+    private @Nullable Request contendedRead;
 
     ListAppendSource(RandomGenerator random, int workerCount) {
         this.workerCount = workerCount;
@@ -30,7 +34,19 @@ final class ListAppendSource implements RequestSource {
 
     @Override
     public synchronized Request generateRequest() {
-        return createRequest(generator.generateTransaction());
+        Transaction transaction = generator.generateTransaction();
+        transaction.findAppendedListRead().ifPresent(read -> contendedRead = createRequest(read));
+        return createRequest(transaction);
+    }
+
+    @Override
+    public synchronized Optional<Request> findContendedRead() {
+        return Optional.ofNullable(contendedRead);
+    }
+
+    @Override
+    public int getReadBurstSize() {
+        return READ_BURST_SIZE;
     }
 
     @Override

@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Sends calls through independent clients, each with its own connections and routes, and records them. Thread-safe. */
@@ -26,6 +29,7 @@ final class Recorder implements AutoCloseable {
     private final List<Caller> wrongTokenCallers = new ArrayList<>();
     private final HistoryFile history;
     private final long originNs = System.nanoTime();
+    private final AtomicLong lastWatchId = new AtomicLong();
     private final LongAdder answerCount = new LongAdder();
     private final LongAdder errorCount = new LongAdder();
 
@@ -82,13 +86,46 @@ final class Recorder implements AutoCloseable {
                 error == null
                         ? null
                         : new CallRecord.Failure(
-                                error.getErrorCode(), error.getOutcome(), String.valueOf(error.getMessage())));
+                                error.getErrorCode(), error.getOutcome(), String.valueOf(error.getMessage())),
+                null);
         history.appendCall(callRecord);
         (callRecord.hasAnswer() ? answerCount : errorCount).increment();
         if (result != null) {
             submission.source().observeResult(submission.request(), result);
         }
         return callRecord;
+    }
+
+    /** Watches read for duration, and records each result. */
+    void recordWatch(int clientIndex, RequestSource.Request read, Duration duration) {
+        Caller caller = callers.get(clientIndex);
+        Call<?, ?> call = read.call();
+        long watchId = lastWatchId.incrementAndGet();
+        long startNs = System.nanoTime() - originNs;
+        // A late result must not follow the final reads, or the end of the file.
+        Queue<CallRecord> results = new ConcurrentLinkedQueue<>();
+        try {
+            caller.watchCall(
+                    call,
+                    duration,
+                    result -> results.add(new CallRecord(
+                            Phase.LOAD,
+                            read.groupId(),
+                            clientIndex,
+                            caller.getTransport(),
+                            null,
+                            call.function().getName(),
+                            RecordJson.toTree(call.arguments()),
+                            null,
+                            startNs,
+                            System.nanoTime() - originNs,
+                            RecordJson.toTree(result),
+                            null,
+                            watchId)));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        results.forEach(history::appendCall);
     }
 
     /** Returns the counts since the previous call of this method. */

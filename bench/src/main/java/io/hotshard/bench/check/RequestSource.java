@@ -3,6 +3,7 @@ package io.hotshard.bench.check;
 import io.hotshard.api.Call;
 import io.hotshard.api.Result;
 import java.util.List;
+import java.util.Optional;
 
 /** Generates the requests of several concurrent workers. Implementations are thread-safe. */
 interface RequestSource {
@@ -14,6 +15,12 @@ interface RequestSource {
 
     /** Lets later requests refer to what request created. */
     default void observeResult(Request request, Result<?> result) {}
+
+    /** Returns a read of rows that the current requests write. */
+    Optional<Request> findContendedRead();
+
+    /** Returns how many concurrent copies of that read the checker can order efficiently. */
+    int getReadBurstSize();
 
     /** Returns reads that together cover every row that a request may have written. */
     List<Request> generateFinalReads();

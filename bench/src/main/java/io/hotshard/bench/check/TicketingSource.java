@@ -1,11 +1,13 @@
 package io.hotshard.bench.check;
 
+import io.hotshard.api.Call;
 import io.hotshard.api.Result;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.random.RandomGenerator;
 
@@ -13,6 +15,7 @@ import java.util.random.RandomGenerator;
 final class TicketingSource implements RequestSource {
     private static final int REQUESTS_PER_GROUP = 250;
     private static final int WORKER_COUNT = 6;
+    private static final int READ_BURST_SIZE = 2;
 
     private final RandomGenerator random;
     private final SequencedMap<Long, TicketingGroup> groupsById = new LinkedHashMap<>();
@@ -43,6 +46,19 @@ final class TicketingSource implements RequestSource {
             Objects.requireNonNull(groupsById.get(request.groupId()))
                     .observeSuccess(request.call().arguments(), result.getValue());
         }
+    }
+
+    @Override
+    public synchronized Optional<Request> findContendedRead() {
+        return Optional.ofNullable(groupsById.lastEntry()).map(group -> {
+            List<Call<?, ?>> reads = group.getValue().generateFinalReads();
+            return new Request(group.getKey(), reads.get(random.nextInt(reads.size())));
+        });
+    }
+
+    @Override
+    public int getReadBurstSize() {
+        return READ_BURST_SIZE;
     }
 
     @Override

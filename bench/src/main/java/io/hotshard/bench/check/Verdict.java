@@ -57,7 +57,7 @@ record Verdict(List<String> violations, int callCount, int groupCount, Map<Strin
         String status = call.result() != null
                 ? call.result().path("status").asText()
                 : call.requireError().code() + "/" + call.requireError().outcome();
-        return call.transport() + " " + status;
+        return call.transport() + (call.watchId() == null ? " " : " watch ") + status;
     }
 
     String formatReport() {

@@ -62,6 +62,7 @@ class VerdictTest {
     private static final ListKey LIST = new ListKey(true, 1, 0);
     private static final List<Operation> APPEND = List.of(new Operation(Operation.Kind.APPEND, LIST, 7));
 
+    private @Nullable Long watchId;
     private final List<CallRecord> history = new ArrayList<>();
 
     @BeforeEach
@@ -253,6 +254,23 @@ class VerdictTest {
     }
 
     @Test
+    void detectsAWatchThatGoesBack() {
+        Transaction read = new Transaction(1, List.of(new Operation(Operation.Kind.READ, LIST, 0)));
+        addListCall("a", 10, new Transaction(1, APPEND));
+        watchId = 1L;
+        addResult(
+                null,
+                5,
+                20,
+                READ_LISTS,
+                read,
+                Result.ok(new Observations(List.of(List.of(APPEND.getFirst().value())))));
+        assertNoViolation();
+        addResult(null, 5, 30, READ_LISTS, read, Result.ok(new Observations(List.of(List.of()))));
+        assertViolation("a watch went back");
+    }
+
+    @Test
     void detectsALostScheduledCall() {
         List<Operation> read = List.of(new Operation(Operation.Kind.READ, LIST, 0));
         addListCall("a", 10, new Transaction(1, read, Transaction.Guard.NONE, 0, APPEND, 0));
@@ -347,7 +365,8 @@ class VerdictTest {
                 startNs,
                 endNs,
                 RecordJson.toTree(result),
-                null));
+                null,
+                watchId));
     }
 
     private void addPurchaseError(ErrorCode error, Outcome outcome) {
@@ -372,7 +391,8 @@ class VerdictTest {
                 10,
                 20,
                 result == null ? null : RecordJson.toTree(result),
-                error));
+                error,
+                null));
     }
 
     private void assertNoViolation() {

@@ -1,7 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.api.codec.ByteReader;
-import io.hotshard.transport.read.ReadBudget;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -11,6 +9,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
@@ -18,6 +17,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.transport.read.ReadBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

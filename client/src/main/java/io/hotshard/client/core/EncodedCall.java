@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.transport.read.ReadKey;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
@@ -10,6 +9,7 @@ import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.json.RecordAccess;
+import io.hotshard.transport.read.ReadKey;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +62,10 @@ public final class EncodedCall {
         return partitionHash;
     }
 
+    public boolean isReadOnly() {
+        return readOnly;
+    }
+
     /** Returns this call with further {@link CallFlags}. */
     public EncodedCall withFlags(int addedFlags) {
         return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, flags | addedFlags);
@@ -79,7 +83,8 @@ public final class EncodedCall {
     }
 
     static EncodedCall createRead(ReadKey key) {
-        return new EncodedCall(key.functionId(), key.priority(), true, key.partitionHash(), key.arguments(), key.flags());
+        return new EncodedCall(
+                key.functionId(), key.priority(), true, key.partitionHash(), key.arguments(), key.flags());
     }
 
     EncodedCall followRedirect(HomeRedirect redirect) {

@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.protocol.CallFrame;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
@@ -8,6 +7,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Decoder;
+import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import java.util.random.RandomGenerator;

@@ -42,7 +42,7 @@ final class MergedReads {
     private final Host host;
     private final Clock clock;
     private final ReadMerger<FunctionCall<?>> merger = new ReadMerger<>(this::offerGroup);
-    private final Consumer<ReadGroup<FunctionCall<?>>> groupSender = group -> new Carrier(group).startCall();
+    private final Consumer<ReadGroup<FunctionCall<?>>> groupSender = this::sendGroup;
     private final Set<ReadBudget<FunctionCall<?>>> holdingBudgets = new LinkedHashSet<>();
     private final Queue<ReadGroup<FunctionCall<?>>> refusedGroups = new ArrayDeque<>();
 
@@ -93,6 +93,10 @@ final class MergedReads {
             }
         });
         return calls;
+    }
+
+    private void sendGroup(ReadGroup<FunctionCall<?>> group) {
+        new Carrier(group).startCall();
     }
 
     private void offerGroup(ReadGroup<FunctionCall<?>> group) {

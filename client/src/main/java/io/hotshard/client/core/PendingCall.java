@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.transport.read.ReadGroup;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
@@ -10,6 +9,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.transport.read.ReadGroup;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.hotshard.client.core;
 
-import io.hotshard.transport.read.ReadBudget;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.Directory;
+import io.hotshard.transport.read.ReadBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

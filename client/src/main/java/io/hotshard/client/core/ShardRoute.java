@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.transport.read.ReadBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,6 +10,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.PositionRuns;
 import io.hotshard.protocol.StreamStatus;
 import io.hotshard.transport.StreamSender;
+import io.hotshard.transport.read.ReadBudget;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +40,8 @@ final class ShardRoute {
     private final Queue<PendingCall<?>> refusedCalls;
     private final PositionRuns positions = new PositionRuns();
     private final StreamSender stream = new StreamSender();
-    private final ReadBudget<FunctionCall<?>> readBudget = new ReadBudget<>(() -> stream.getStatus().readLimits(), 0);
+    private final ReadBudget<FunctionCall<?>> readBudget =
+            new ReadBudget<>(() -> stream.getStatus().readLimits(), 0);
     private final List<CallQueue> queuesByPriority =
             Arrays.stream(PRIORITIES).map(CallQueue::new).toList();
     /** Separate, so that purchases do not use up the retries of refunds. */

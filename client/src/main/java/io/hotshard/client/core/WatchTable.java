@@ -34,9 +34,8 @@ public final class WatchTable {
     private final RandomGenerator random;
     private final Map<Key, WatchedRead<?>> readsByKey = new LinkedHashMap<>();
     /** The reads without a running poll. */
-    private final NavigableSet<WatchedRead<?>> idleReads =
-            new TreeSet<>(Comparator.<WatchedRead<?>>comparingLong(read -> read.nextPollNs)
-                    .thenComparingLong(read -> read.sequence));
+    private final NavigableSet<WatchedRead<?>> idleReads = new TreeSet<>(
+            Comparator.<WatchedRead<?>>comparingLong(read -> read.nextPollNs).thenComparingLong(read -> read.sequence));
 
     private long createdReadCount;
 
@@ -46,14 +45,14 @@ public final class WatchTable {
         this.random = random;
     }
 
-    /** Throws InvalidArgumentException unless call can be watched at interval. Any thread. */
-    public static void validateWatch(String functionName, EncodedCall call, Duration interval) {
-        if (!call.readOnly) {
+    /** Throws InvalidArgumentException unless the function can be watched at interval. Any thread. */
+    public static void validateWatch(String functionName, boolean isReadOnly, Duration interval) {
+        if (!isReadOnly) {
             throw new InvalidArgumentException("function " + functionName + " writes, so it cannot be watched");
         }
         if (interval.compareTo(MIN_INTERVAL) < 0 || interval.compareTo(MAX_INTERVAL) > 0) {
-            throw new InvalidArgumentException("the interval of a watch must be from " + MIN_INTERVAL.toMillis() + " to "
-                    + MAX_INTERVAL.toMillis() + " ms, not " + MILLISECONDS.convert(interval) + " ms");
+            throw new InvalidArgumentException("the interval of a watch must be from " + MIN_INTERVAL.toMillis()
+                    + " to " + MAX_INTERVAL.toMillis() + " ms, not " + MILLISECONDS.convert(interval) + " ms");
         }
     }
 

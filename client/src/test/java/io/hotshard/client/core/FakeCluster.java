@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.protocol.HistoryPosition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.hotshard.api.ErrorCode;
@@ -19,6 +18,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
@@ -61,7 +61,10 @@ final class FakeCluster implements Connector, Clock {
         void sendReply(byte[] reply) {
             ByteWriter frame = new ByteWriter();
             ReplyFrame.writeHeader(
-                    frame, shardId, new StreamStatus(false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0), connection.getPosition());
+                    frame,
+                    shardId,
+                    new StreamStatus(false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0),
+                    connection.getPosition());
             ReplyFrame.writeReply(frame, callId, reply, reply.length);
             connection.sendToClient(frame.toByteArray());
         }

@@ -24,7 +24,7 @@ public record ApiResponse(
         byte[] body,
         Map<String, String> headers,
         List<CompletableFuture<byte[]>> streamedParts,
-        @Nullable BodyProducer producer,
+        @Nullable StreamedBody producer,
         @Nullable ErrorBody refusal) {
     public static final String JSON_CONTENT_TYPE = "application/json";
     private static final String JSON_LINES_CONTENT_TYPE = "application/jsonl";
@@ -44,8 +44,16 @@ public record ApiResponse(
     }
 
     public static ApiResponse createJsonStream(BodyProducer lines) {
+        StreamedBody body = (context, _, lastChunkWriter) -> BodyStream.startProducer(context, lines, lastChunkWriter);
         return new ApiResponse(
-                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], Map.of(), List.of(), lines, null);
+                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], Map.of(), List.of(), body, null);
+    }
+
+    /** The second header turns off nginx's buffering. */
+    static ApiResponse createEventStream(EventStream events) {
+        Map<String, String> headers = Map.of("cache-control", "no-store", "x-accel-buffering", "no");
+        return new ApiResponse(
+                HttpResponseStatus.OK, "text/event-stream", new byte[0], headers, List.of(), events, null);
     }
 
     boolean isOk() {

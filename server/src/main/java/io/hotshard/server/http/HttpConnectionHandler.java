@@ -69,6 +69,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private boolean receivingRequest;
 
     private boolean inputEnded;
+    /** A watch has no end, so a peer that has gone must not keep it. */
+    private boolean isWatching;
+
     private @Nullable Future<?> idleTimer;
 
     HttpConnectionHandler(HttpRouter router, HttpAdmission admission, Channel channel) {
@@ -132,7 +135,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
-            if (state == State.IDLE || state == State.CLOSING) {
+            if (state == State.IDLE || state == State.CLOSING || isWatching) {
                 context.close();
             }
         }
@@ -158,7 +161,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     private void serveRequest(ChannelHandlerContext context, FullHttpRequest request) {
-        boolean isCall = HttpRouter.hasPathPrefix(request.uri(), FunctionRoutes.BATCH_PATH);
+        boolean isCall = HttpRouter.matchesPath(
+                request.uri(), path -> path.startsWith(FunctionRoutes.BATCH_PATH) || path.startsWith(WatchRoute.PATH));
         Throwable refusal = admission.startRequest(context.channel(), isCall);
         // Calls hold their arguments until they end, also after the connection has closed.
         int requestBytes = REQUEST_OVERHEAD_BYTES + request.content().readableBytes();
@@ -214,7 +218,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             HttpVersion requestVersion,
             boolean keepAliveRequested,
             boolean omitBody) {
-        BodyProducer producer = source.producer();
+        StreamedBody producer = omitBody ? null : source.producer();
         boolean streamed = producer != null || !source.streamedParts().isEmpty();
         // HTTP/1.0 has no chunks, so closing the connection ends a streamed body.
         boolean chunked = streamed && !requestVersion.equals(HttpVersion.HTTP_1_0);
@@ -240,14 +244,20 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             context.writeAndFlush(response);
             // A stopping node does not wait for a body that need not end.
             admission.finishRequest();
-            BodyStream.startProducer(context, producer, lastPart -> writeLastPart(context, lastPart, keepAlive));
+            producer.startBody(context, responseAccount, lastPart -> writeLastPart(context, lastPart, keepAlive));
+            isWatching = producer instanceof EventStream;
+            if (isWatching && inputEnded) {
+                context.close();
+            }
         } else if (streamed) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.write(response);
             ChunkWriter.writeParts(context, responseAccount, source.streamedParts(), finishResponse::apply);
         } else {
             int bodyBytes = source.body().length;
-            HttpUtil.setContentLength(response, bodyBytes);
+            if (source.producer() == null) {
+                HttpUtil.setContentLength(response, bodyBytes);
+            }
             responseAccount.addBytes(bodyBytes);
             responseAccount.releaseAfterWrite(finishResponse.apply(response), bodyBytes);
         }

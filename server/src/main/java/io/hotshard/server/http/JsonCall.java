@@ -1,6 +1,5 @@
 package io.hotshard.server.http;
 
-import io.hotshard.protocol.Fingerprints;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -14,6 +13,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.protocol.CallFlags;
+import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;

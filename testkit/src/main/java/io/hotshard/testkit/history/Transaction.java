@@ -1,7 +1,7 @@
 package io.hotshard.testkit.history;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The arguments of a list-append request.
@@ -36,7 +36,8 @@ public record Transaction(
         return operations.stream()
                 .filter(operation -> operation.kind() == Operation.Kind.APPEND)
                 .findFirst()
-                .map(append -> new Transaction(append.list().partitionId(), List.of(new Operation(Operation.Kind.READ, append.list(), 0))));
+                .map(append -> new Transaction(
+                        append.list().partitionId(), List.of(new Operation(Operation.Kind.READ, append.list(), 0))));
     }
 
     public boolean needsRequestId() {

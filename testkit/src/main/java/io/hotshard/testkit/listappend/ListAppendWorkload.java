@@ -1,6 +1,5 @@
 package io.hotshard.testkit.listappend;
 
-import java.util.function.Consumer;
 import io.hotshard.api.Application;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Runs random list-append transactions in a simulation, and checks their history. */
@@ -65,7 +65,8 @@ public final class ListAppendWorkload implements Workload {
         Consumer<CallOutcome<Observations>> recorder = outcome -> recordAttempt(read, outcome);
         requests.submitIdenticalReads(ListAppendApplication.READ_LISTS, read, 12, 1 << random.nextInt(2, 9), recorder);
         if (random.nextBoolean()) {
-            requests.watchFunction(ListAppendApplication.READ_LISTS, read, random.nextInt(MAX_WATCH_DURATION_MS), recorder);
+            requests.watchFunction(
+                    ListAppendApplication.READ_LISTS, read, random.nextInt(MAX_WATCH_DURATION_MS), recorder);
         }
     }
 

@@ -1,8 +1,8 @@
 package io.hotshard.transport.read;
 
-import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Identical reads that one call answers. Each member, an M, stands for one caller. */

@@ -12,7 +12,8 @@ import java.util.Objects;
  * @param flags the call's {@link io.hotshard.protocol.CallFlags}
  * @param history stands for the commits that the callers have seen, whose presence the leader checks
  */
-public record ReadKey(int functionId, long partitionHash, byte[] arguments, int flags, Priority priority, Object history) {
+public record ReadKey(
+        int functionId, long partitionHash, byte[] arguments, int flags, Priority priority, Object history) {
     @Override
     public boolean equals(Object other) {
         return other instanceof ReadKey key

@@ -1,8 +1,5 @@
 package io.hotshard.transport.relay;
 
-import java.util.function.IntPredicate;
-import io.hotshard.transport.read.ReadGroup;
-import io.hotshard.transport.read.ReadKey;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
@@ -12,12 +9,15 @@ import io.hotshard.transport.ResponseRound;
 import io.hotshard.transport.StreamConnection;
 import io.hotshard.transport.StreamReceiver;
 import io.hotshard.transport.StreamSender;
+import io.hotshard.transport.read.ReadGroup;
+import io.hotshard.transport.read.ReadKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Moves calls from a relay's queue into frames for the leader, as far as the leader's credit allows. Reads take
@@ -54,7 +54,9 @@ final class CallForwarder implements CallHandler<StreamConnection> {
             int shardId,
             StreamReceiver<StreamConnection> receiver,
             StreamSender sender,
-            ForwardedCalls forwardedCalls, RelayedReads reads, IntPredicate isReadOnly) {
+            ForwardedCalls forwardedCalls,
+            RelayedReads reads,
+            IntPredicate isReadOnly) {
         this.shardId = shardId;
         this.receiver = receiver;
         this.sender = sender;
@@ -148,7 +150,9 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     private void fillFrame() {
         int credit = sender.getCredit(framePriority);
         for (int callCount;
-                receiver.hasCalls(framePriority) && frame.getLength() < TARGET_FRAME_BYTES && (callCount = countUnclaimedCredit(credit)) > 0; ) {
+                receiver.hasCalls(framePriority)
+                        && frame.getLength() < TARGET_FRAME_BYTES
+                        && (callCount = countUnclaimedCredit(credit)) > 0; ) {
             receiver.serveQuantum(framePriority, Math.min(MAX_CALLS_PER_QUANTUM, callCount), frameTimeNs, this);
         }
         reads.applyBudget(frameTimeNs);
@@ -170,7 +174,8 @@ final class CallForwarder implements CallHandler<StreamConnection> {
 
     private void writeRead(ReadGroup<RelayedReads.Member> group) {
         ReadKey key = group.getKey();
-        int callId = forwardedCalls.addCall((reply, offset, length) -> reads.receiveReply(group, reply, offset, length));
+        int callId =
+                forwardedCalls.addCall((reply, offset, length) -> reads.receiveReply(group, reply, offset, length));
         CallFrame.writeCall(frame, callId, key.functionId(), key.partitionHash(), 0, 0, key.arguments(), key.flags());
         positions.addCall(RelayedReads.getSeenPosition(group));
         totalTimeoutMs += (group.getDeadlineNs() - frameTimeNs) / 1_000_000;

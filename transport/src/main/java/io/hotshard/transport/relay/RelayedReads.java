@@ -50,8 +50,7 @@ final class RelayedReads {
     private final ReadMerger<Member> merger = new ReadMerger<>(this::offerGroup);
     private final List<Queue<ReadGroup<Member>>> readyGroupsByPriority =
             List.of(new ArrayDeque<>(), new ArrayDeque<>());
-    private final Consumer<ReadGroup<Member>> groupSender =
-            group -> getReadyGroups(group.getKey().priority()).add(group);
+    private final Consumer<ReadGroup<Member>> groupSender = this::addReadyGroup;
     /** The groups that the budget has yet to be offered. */
     private final Queue<ReadGroup<Member>> startedGroups = new ArrayDeque<>();
 
@@ -173,7 +172,8 @@ final class RelayedReads {
 
     private void answerGroup(ReadGroup<Member> group, byte[] reply, int offset, int length) {
         merger.finishGroup(group);
-        usedBytes -= computeGroupBytes(group) + (long) MEMBER_BYTES * group.getMembers().size();
+        usedBytes -= computeGroupBytes(group)
+                + (long) MEMBER_BYTES * group.getMembers().size();
         answerMembers(group, reply, offset, length);
     }
 
@@ -184,6 +184,10 @@ final class RelayedReads {
                 receiver.prioritizeAnswer(member.client());
             }
         }
+    }
+
+    private void addReadyGroup(ReadGroup<Member> group) {
+        getReadyGroups(group.getKey().priority()).add(group);
     }
 
     private void offerGroup(ReadGroup<Member> group) {

@@ -1,12 +1,11 @@
 package io.hotshard.transport.relay;
 
-import io.hotshard.transport.read.ReadBudget;
-import io.hotshard.protocol.ReadLimits;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.LeaderTracker;
@@ -14,6 +13,7 @@ import io.hotshard.transport.ReplicaNode;
 import io.hotshard.transport.StreamConnection;
 import io.hotshard.transport.StreamReceiver;
 import io.hotshard.transport.StreamSender;
+import io.hotshard.transport.read.ReadBudget;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -103,7 +103,8 @@ final class ShardRelay {
         // A follower that serves as a detour can have all the clients, and not only a relay's share.
         List<Integer> relayNodeIds = context.directory.getRelayNodeIds(shardId);
         int shareCount = relayNodeIds.contains(context.nodeId) ? relayNodeIds.size() : 1;
-        ReadBudget<RelayedReads.Member> budget = new ReadBudget<>(() -> sender.getStatus().readLimits(), shareCount);
+        ReadBudget<RelayedReads.Member> budget =
+                new ReadBudget<>(() -> sender.getStatus().readLimits(), shareCount);
         this.reads = new RelayedReads(receiver, budget);
         this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls, reads, context::isReadOnly);
         receiver.setLeaderReadLimits(ReadLimits.NONE);

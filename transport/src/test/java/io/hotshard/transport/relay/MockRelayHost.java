@@ -1,11 +1,11 @@
 package io.hotshard.transport.relay;
 
 import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.api.Result;
-import io.hotshard.api.PartitionKind;
-import io.hotshard.api.Catalog;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -25,7 +25,8 @@ final class MockRelayHost implements RelayHost, Clock {
     private static final PartitionKind KIND = PartitionKind.define("key");
 
     static final TransactionFunction<Key, Key> READ = defineFunction("read").reads((context, key) -> Result.ok(key));
-    static final TransactionFunction<Key, Key> OTHER_READ = defineFunction("otherRead").reads((context, key) -> Result.ok(key));
+    static final TransactionFunction<Key, Key> OTHER_READ =
+            defineFunction("otherRead").reads((context, key) -> Result.ok(key));
     static final TransactionFunction<Key, Key> WRITE = defineFunction("write").writes((context, key) -> Result.ok(key));
 
     private static final Catalog CATALOG = new Catalog(new Application() {
