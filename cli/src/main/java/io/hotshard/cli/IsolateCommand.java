@@ -1,5 +1,8 @@
 package io.hotshard.cli;
 
+import io.hotshard.cluster.directory.PartitionRate;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.controller.SaleAssessment;
 import io.hotshard.cluster.controller.Command.EndIsolation;
 import io.hotshard.cluster.controller.Command.Isolate;
 import io.hotshard.cluster.directory.Isolation;
@@ -7,6 +10,9 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.server.admin.AdminClient;
 import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import io.hotshard.cluster.controller.Command.IsolatePartitions;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,13 +21,25 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "isolate", description = "Gives a partition its own shard, and returns when it has moved there.")
+@Command(name = "isolate", description = "Moves partitions to dedicated shards, and returns when they have arrived.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class IsolateCommand extends ClusterCommand {
-    @Parameters(paramLabel = "PARTITION", description = "A partition such as event:42.")
-    private String partition;
+ private static final Pattern PARTITION_RATE = Pattern.compile("([^=]+)=([0-9]{1,18})");
 
-    @Option(names = "--undo", description = "Returns the partition to a shard that it shares with others.")
+    @Parameters(paramLabel = "PARTITION[=RATE]", arity = "1..*", description = "A partition such as event:42, which gets its own shard. With their expected peak"
+ + " calls/s, as in event:42=20000, partitions share shards and nodes. @FILE reads the list from a file.")
+    private List<String> arguments;
+
+    @Option(names = "--node-capacity", paramLabel = "RATE", description = "The calls/s that one node can serve as a leader. Default: the last value, or 210000.")
+    private long nodeCallsPerSecond;
+
+    @Option(names = "--dry-run", description = "Only checks whether the nodes can carry the rates.")
+    private boolean dryRun;
+
+    @Option(names = "--force", description = "Isolates the partitions even if the nodes cannot carry the rates.")
+    private boolean force;
+
+    @Option(names = "--undo", description = "Returns the partitions to general shards.")
     private boolean undo;
 
     @Mixin
@@ -29,47 +47,82 @@ final class IsolateCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+        boolean hasRates = arguments.stream().anyMatch(argument -> argument.contains("="));
+        if ((undo || !hasRates) && (dryRun || force || nodeCallsPerSecond != 0)) {
+            throw new IllegalArgumentException("--dry-run, --force and --node-capacity need PARTITION=RATE, and exclude --undo");
+        }
         AdminClient admin = new AdminClient(readClusterFile());
-        // This refuses a misspelled kind, for which an empty shard would otherwise be created.
-        admin.locatePartition(partition);
+        if (hasRates && !undo) {
+            isolateWithRates(admin, arguments.stream().map(IsolateCommand::parseRate).toList());
+        } else {
+            // The list that has announced a sale can also end it.
+            movePartitions(admin, arguments.stream().map(argument -> argument.split("=", 2)[0]).toList());
+        }
+        return SUCCESS;
+    }
+
+    private static PartitionRate parseRate(String argument) {
+        Matcher matcher = PARTITION_RATE.matcher(argument);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("'" + argument + "' is not PARTITION=RATE, such as event:42=20000; give all partitions a rate, or none");
+        }
+        return new PartitionRate(matcher.group(1), Long.parseLong(matcher.group(2)));
+    }
+
+    private void isolateWithRates(AdminClient admin, List<PartitionRate> rates) throws IOException {
+        ClusterState state = admin.isolatePartitions(new IsolatePartitions(rates, nodeCallsPerSecond, dryRun, force && !dryRun), waiting.getTimeout());
+        if (dryRun) {
+            getOutput().println("The nodes can carry the sale, also after a failure. Nothing was changed.");
+            return;
+        }
+        rates.forEach(rate -> printOwner(state, rate.partition()));
+        new SaleAssessment(state).listProblems().forEach(problem -> getOutput().println("Warning: " + problem + "."));
+    }
+
+    private void movePartitions(AdminClient admin, List<String> partitions) throws IOException {
+        admin.requireKnownKinds(partitions);
+        List<Long> earlierMoveIds = streamRefusals(admin).map(MoveRefusal::moveId).toList();
+        long version = 0;
+        for (String partition : partitions) {
+            version = admin.submitCommand(undo ? new EndIsolation(partition) : new Isolate(partition));
+        }
+        for (String partition : partitions) {
+            waitForMove(admin, partition, version, earlierMoveIds);
+        }
+    }
+
+    private void waitForMove(AdminClient admin, String partition, long version, List<Long> earlierMoveIds) throws IOException {
         long hash = Isolation.hashPartition(partition);
-        List<Long> earlierMoveIds =
-                streamRefusals(admin, hash).map(MoveRefusal::moveId).toList();
-        ShardRecord shard = admin.runCommand(
-                        undo ? new EndIsolation(partition) : new Isolate(partition),
-                        state -> state.isPartitionPlaced(hash)
-                                || (undo
-                                        && state.getOwner(hash).outgoingMove() == null
-                                        && findNewRefusal(admin, hash, earlierMoveIds)
-                                                .isPresent()),
-                        waiting.getTimeout())
-                .getOwner(hash);
+        ClusterState finalState = admin.waitForState(
+                state -> state.getVersion() >= version && (state.isPartitionPlaced(hash)
+                        || (undo && state.getOwner(hash).outgoingMove() == null && findNewRefusal(admin, hash, earlierMoveIds).isPresent())),
+                waiting.getTimeout());
+        ShardRecord shard = finalState.getOwner(hash);
         if (shard.dedicated() == undo) {
             throw new IOException(findNewRefusal(admin, hash, earlierMoveIds)
                     .map(reason -> partition + " stays on shard " + shard.shardId() + ", because " + reason)
                     .orElse("the request for " + partition + " was cancelled by a node failure or by another"
                             + " command; repeat it"));
         }
-        getOutput()
-                .printf(
-                        "%s is %s shard %d, with replicas on nodes %s.%n",
-                        partition, undo ? "on" : "isolated on", shard.shardId(), shard.getDataNodeIds());
-        return SUCCESS;
+        printOwner(finalState, partition);
+    }
+
+    private void printOwner(ClusterState state, String partition) {
+        ShardRecord shard = state.getOwner(Isolation.hashPartition(partition));
+        getOutput().printf("%s is %s shard %d, with replicas on nodes %s.%n", partition, undo ? "on" : "isolated on", shard.shardId(), shard.getDataNodeIds());
     }
 
     /** Returns the reason for which a move of hash, other than those of earlierMoveIds, was refused. */
     private static Optional<String> findNewRefusal(AdminClient admin, long hash, List<Long> earlierMoveIds) {
-        return streamRefusals(admin, hash)
-                .filter(refusal -> !earlierMoveIds.contains(refusal.moveId()))
+        return streamRefusals(admin).filter(refusal -> refusal.range().containsHash(hash) && !earlierMoveIds.contains(refusal.moveId()))
                 .map(MoveRefusal::reason)
                 .findFirst();
     }
 
-    private static Stream<MoveRefusal> streamRefusals(AdminClient admin, long hash) {
+    private static Stream<MoveRefusal> streamRefusals(AdminClient admin) {
         return admin.surveyCluster().reportsByNodeId().values().stream()
                 .flatMap(report -> report.shards().stream())
                 .flatMap(shard -> Stream.ofNullable(shard.ranges()))
-                .flatMap(ranges -> Stream.ofNullable(ranges.refusal()))
-                .filter(refusal -> refusal.range().containsHash(hash));
+                .flatMap(ranges -> Stream.ofNullable(ranges.refusal()));
     }
 }

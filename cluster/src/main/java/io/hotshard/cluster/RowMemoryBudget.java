@@ -16,7 +16,7 @@ public final class RowMemoryBudget {
     /** Divides the budget as the controller does, which relieves a shard only when it nears this share. */
     public void divideAmongReplicas(ClusterState state, int nodeId) {
         long replicaCount = state.getShardsOnNode(nodeId).stream()
-                .filter(shard -> shard.isGeneral() || shard.isolation() != null)
+                .filter(shard -> shard.isGeneral() || shard.hasIsolation())
                 .count();
         int replicationFactor = state.getShard(0).getDataNodeIds().size();
         replicaShareBytes = limitBytes / Math.max(replicaCount, replicationFactor);

@@ -1,5 +1,6 @@
 package io.hotshard.protocol;
 
+import java.util.stream.Stream;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
@@ -155,6 +156,7 @@ public final class Directory {
         writeIds(writer, relayCandidates.spareNodeIds());
         writeIds(writer, relayCandidates.generalNodeIds());
         writeIds(writer, relayCandidates.saleShardIds());
+ relayCandidates.saleRelayNodeIds().forEach(nodeIds -> writeIds(writer, nodeIds));
         writer.writeVarLong(relayCandidates.activeNodeCount());
         zones.encode(writer);
         return writer.toByteArray();
@@ -173,10 +175,11 @@ public final class Directory {
                 throw new MalformedDataException(range + " does not follow " + ranges.get(index - 1));
             }
         }
-        RelayCandidates candidates = new RelayCandidates(
-                readNodeIds(reader, addresses.size()),
-                readNodeIds(reader, addresses.size()),
-                readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size())),
+        List<Integer> spareNodeIds = readNodeIds(reader, addresses.size());
+        List<Integer> generalNodeIds = readNodeIds(reader, addresses.size());
+        List<Integer> saleShardIds = readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size()));
+        RelayCandidates candidates = new RelayCandidates(spareNodeIds, generalNodeIds, saleShardIds,
+                Stream.generate(() -> readNodeIds(reader, addresses.size())).limit(saleShardIds.size()).toList(),
                 requireBelow("activeNodeCount", reader.readVarInt(), addresses.size() + 1));
         return new Directory(
                 version, addresses, shards, new RangeMap(ranges), candidates, readZones(reader, addresses.size()));

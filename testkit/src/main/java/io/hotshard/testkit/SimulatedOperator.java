@@ -1,5 +1,8 @@
 package io.hotshard.testkit;
 
+import java.util.stream.Stream;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
@@ -21,8 +24,7 @@ final class SimulatedOperator {
     private enum Action {
         ADD_NODE,
         REMOVE_NODE,
-        ISOLATE,
-        END_ISOLATION,
+        ISOLATE, ISOLATE_WITH_RATES, END_ISOLATION,
         PUT_SETTING,
         DESTROY_NODE,
         EMPTY_DATA_DIRECTORY,
@@ -35,6 +37,8 @@ final class SimulatedOperator {
 
     private static final int MAX_ZONE_COUNT = 4;
     private static final int PARTITION_ID_COUNT = 3;
+ private static final int MAX_SALE_PARTITION_COUNT = 8;
+ private static final int NODE_CALLS_PER_SECOND = 4_000;
     private static final int SETTLE_TIMEOUT_MS = 60_000;
     private static final String SETTING_NAME = "example";
 
@@ -118,11 +122,8 @@ final class SimulatedOperator {
         }
         ClusterState state = cluster.getLatestState();
         for (ShardRecord shard : state.getDataShards()) {
-            if (shard.isolation() != null) {
-                long hash = shard.isolation().getHash();
-                requireEqual(List.of(new ShardRange(hash, hash, shard.shardId())), shard.ranges(), shard);
-            } else if (shard.dedicated()) {
-                requireEqual(List.of(), shard.ranges(), shard);
+            if (shard.dedicated()) {
+                requireEqual(shard.isolations().stream().map(Isolation::getHash).sorted().map(hash -> new ShardRange(hash, hash, shard.shardId())).toList(), shard.ranges(), shard);
             }
         }
         for (SimulatedNode node : cluster.getNodes()) {
@@ -170,7 +171,8 @@ final class SimulatedOperator {
                                 ? new Command.CancelRemoval(removableNodeId)
                                 : new Command.RemoveNode(removableNodeId));
             case ISOLATE -> submitCommand(new Command.Isolate(drawPartition()));
-            case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
+            case ISOLATE_WITH_RATES -> submitCommand(drawSale());
+ case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
             case PUT_SETTING ->
                 submitCommand(new Command.PutSetting(
                         SETTING_NAME, new byte[] {(byte) random.nextInt()}, Command.PutSetting.ANY_VERSION));
@@ -249,6 +251,16 @@ final class SimulatedOperator {
     private SimulatedNode pickNode() {
         return cluster.getNodes()
                 .get(random.nextInt(cluster.getLatestState().getNodes().size()));
+    }
+
+    /** Changed rates and a halved capacity move partitions between shared shards. */
+    private Command drawSale() {
+        List<PartitionRate> rates = Stream.generate(this::drawPartition)
+                .limit(random.nextInt(1, MAX_SALE_PARTITION_COUNT + 1))
+                .distinct()
+                .map(partition -> new PartitionRate(partition, random.nextInt(1, NODE_CALLS_PER_SECOND / 2)))
+                .toList();
+        return new Command.IsolatePartitions(rates, NODE_CALLS_PER_SECOND >> random.nextInt(2), false, random.nextInt(4) > 0);
     }
 
     private String drawPartition() {

@@ -57,9 +57,9 @@ class BalancingSimulationTest {
             scheduleHotLoad(test, findPartitionIds(test, source.shardId(), 50));
 
             runFaults(simulation);
-            test.waitForState(state -> state.getOwner(HOT_HASH).isolation() != null, TIMEOUT_MS);
+            test.waitForState(state -> state.getOwner(HOT_HASH).hasIsolation(), TIMEOUT_MS);
             ShardRecord owner = test.getState().getOwner(HOT_HASH);
-            assertEquals(new Isolation(HOT_PARTITION, true), owner.isolation());
+            assertEquals(List.of(new Isolation(HOT_PARTITION, true)), owner.isolations());
 
             hotLoadEnabled = false;
             runFaults(simulation);

@@ -1,35 +1,41 @@
 package io.hotshard.testkit;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The longest times between two paid orders: for the event, and for any one wallet shard. */
+/** The longest times between two paid orders: for each event, and for any one wallet shard. */
 final class PaidOrderGaps {
-    record Maximums(long eventGapMs, long walletShardGapMs) {}
+    record Maximums(SortedMap<Long, Long> gapsMsByEventId, long walletShardGapMs) {
+        long eventGapMs() {
+            return gapsMsByEventId.values().stream().reduce(0L, Math::max);
+        }
+    }
 
     private final Map<Integer, Long> lastPaidNsByShardId = new HashMap<>();
-    private long lastPaidNs;
-    private long eventGapNs;
+    private final Map<Long, Long> lastPaidNsByEventId = new HashMap<>();
+ private SortedMap<Long, Long> gapsMsByEventId = new TreeMap<>();
     private long walletShardGapNs;
 
-    void recordPaidOrder(int walletShardId, long startNs, long endNs) {
+    void recordPaidOrder(long eventId, int walletShardId, long startNs, long endNs) {
         long shardLastPaidNs = lastPaidNsByShardId.getOrDefault(walletShardId, startNs);
-        eventGapNs = Math.max(eventGapNs, endNs - (lastPaidNs == 0 ? startNs : lastPaidNs));
+        gapsMsByEventId.merge(eventId, (endNs - lastPaidNsByEventId.getOrDefault(eventId, startNs)) / EventQueue.MS, Math::max);
         walletShardGapNs = Math.max(walletShardGapNs, endNs - shardLastPaidNs);
-        lastPaidNs = endNs;
+        lastPaidNsByEventId.put(eventId, endNs);
         lastPaidNsByShardId.put(walletShardId, endNs);
     }
 
     /** Excludes a pause of the load. The next gaps start with their purchases. */
     void forgetLastOrders() {
-        lastPaidNs = 0;
+        lastPaidNsByEventId.clear();
         lastPaidNsByShardId.clear();
     }
 
     /** Returns the longest of the gaps that have ended since the previous call. */
     Maximums takeMaximums() {
-        Maximums maximums = new Maximums(eventGapNs / EventQueue.MS, walletShardGapNs / EventQueue.MS);
-        eventGapNs = 0;
+        Maximums maximums = new Maximums(gapsMsByEventId, walletShardGapNs / EventQueue.MS);
+        gapsMsByEventId = new TreeMap<>();
         walletShardGapNs = 0;
         return maximums;
     }

@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.directory.ClusterState;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +40,14 @@ record ScaleReport(
                 state.getDataShards().stream()
                         .filter(shard -> shard.dedicated() && !shard.ranges().isEmpty())
                         .count());
+    }
+
+    void assertPromptAnswers(int maxLatencyMs) {
+        for (CallRecorder calls : List.of(purchases, background)) {
+            assertEquals(0, calls.getErrorCount(), this::toString);
+            assertTrue(calls.computeLatencyMs(99) <= maxLatencyMs, this::toString);
+        }
+        assertTrue(oldestCallMs <= maxLatencyMs, this::toString);
     }
 
     @Override

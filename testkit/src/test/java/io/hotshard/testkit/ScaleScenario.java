@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import org.jspecify.annotations.Nullable;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -29,7 +30,7 @@ import org.agrona.collections.Long2LongCounterMap;
 
 /**
  * A large cluster with limited CPUs and default settings: one-core servers, and reserved two-core ones. It serves the
- * churn workload on an isolated event beside the {@link BackgroundMix}. At 1,000 nodes both have their full rate, and
+ * churn workload on an isolated event, or on {@link TourDates}, beside the {@link BackgroundMix}. At 1,000 nodes both have their full rate, and
  * a smaller cluster gets a proportional part.
  */
 final class ScaleScenario implements AutoCloseable {
@@ -47,13 +48,19 @@ final class ScaleScenario implements AutoCloseable {
     /** The reserved nodes besides the sale's relays: three for its replicas, and six for other events. */
     private static final int RESERVED_REPLICA_COUNT = 9;
 
+    /** The reserved nodes of a tour: about 19 for its replicas, and the rest for relays. */
+    private static final int MIN_TOUR_NODE_COUNT = 27;
+
+    private static final double TOUR_NODE_FRACTION = 0.3;
+
     private static final int LOG_SEGMENT_BYTES = 128 * 1024;
     private static final int ONE_CORE_SLOWDOWN = 2;
     private static final int FAN_COUNT = 2_000_000;
     private static final int AUDITED_EVENT_COUNT = 20;
 
     final ControlledCluster control;
-    final PaidOrderGaps gaps = new PaidOrderGaps();
+    final long isolationMs;
+ final PaidOrderGaps gaps = new PaidOrderGaps();
 
     private final CrowdApplication application = new CrowdApplication(this::chargeCall);
     private final Long2LongCounterMap minOrderCountsByEventId = new Long2LongCounterMap(0);
@@ -63,7 +70,7 @@ final class ScaleScenario implements AutoCloseable {
     private final EventQueue events;
     private final SplittableRandom random;
     private final BackgroundMix background;
-    private final double purchasesPerSecond;
+    private final double[] purchaseRatesByDate;
     private final List<SimulatedClient> saleClients;
     private final List<SimulatedClient> backgroundClients;
     private CallRecorder purchaseRecorder = new CallRecorder(0, 1);
@@ -72,17 +79,23 @@ final class ScaleScenario implements AutoCloseable {
 
     /** With hasThreeZones, the network and the disks are slower, and the sale has its full rate from 300 nodes on. */
     ScaleScenario(long seed, int nodeCount, boolean hasThreeZones) {
+        this(seed, nodeCount, hasThreeZones, null);
+    }
+
+    ScaleScenario(long seed, int nodeCount, boolean hasThreeZones, @Nullable TourDates tour) {
         double loadFraction = (double) nodeCount / FULL_NODE_COUNT;
         int reservedNodeCount = RESERVED_REPLICA_COUNT + RelayCandidates.countRelays(nodeCount);
         double saleFraction = hasThreeZones && nodeCount >= FULL_SALE_NODE_COUNT ? 1 : loadFraction;
-        if (hasThreeZones) {
-            // Each zone has a spare, and an equal number of nodes.
+        if (tour != null) {
+            reservedNodeCount = Math.max(MIN_TOUR_NODE_COUNT, ZONE_COUNT * (int) Math.round(TOUR_NODE_FRACTION * nodeCount / ZONE_COUNT));
+        } else if (hasThreeZones) {
+ // Each zone has a spare, and an equal number of nodes.
             reservedNodeCount = ZONE_COUNT * (Math.ceilDiv(reservedNodeCount, ZONE_COUNT) + 1);
         }
         int shardCount = nodeCount - reservedNodeCount;
         random = new SplittableRandom(seed);
         background = new BackgroundMix(application, loadFraction);
-        purchasesPerSecond = saleFraction * FULL_PURCHASES_PER_SECOND;
+        purchaseRatesByDate = tour == null ? new double[] {saleFraction * FULL_PURCHASES_PER_SECOND} : IntStream.range(0, TourDates.COUNT).mapToDouble(tour::getPurchasesPerSecond).toArray();
         cluster = new SimulatedCluster(
                 seed,
                 application,
@@ -105,8 +118,8 @@ final class ScaleScenario implements AutoCloseable {
         control = new ControlledCluster(cluster);
         events = cluster.getEvents();
         cluster.waitUntilHealthy(ControlledCluster.TIMEOUT_MS);
-        isolateSale();
-        saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
+        isolationMs = tour == null ? isolateDates(new Command.Isolate("event:" + SALE_EVENT_ID), 1) : isolateDates(tour.createCommand(nodeCount < FULL_SALE_NODE_COUNT), TourDates.ANNOUNCED_COUNT);
+ saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
         backgroundClients = createClients(BACKGROUND_CLIENT_COUNT);
         for (SimulatedNode node : cluster.getNodes()) {
             node.getCpu().setCosts(CpuCosts.TWO_CORE_MACHINE, random.split());
@@ -129,16 +142,27 @@ final class ScaleScenario implements AutoCloseable {
                 .getNode();
     }
 
+    /** Returns the nodes in the zone of the hottest event's leader. */
+    List<SimulatedNode> listNodesInLeaderZone() {
+        int zoneIndex = getLeaderNode(SALE_EVENT_ID).getNodeId() % ZONE_COUNT;
+        return cluster.getNodes().stream().filter(node -> node.getNodeId() % ZONE_COUNT == zoneIndex).toList();
+    }
+
     /** Makes node factor times slower than other machines of its kind. */
     void setSlowdown(SimulatedNode node, int factor) {
         boolean reserved = control.getState().getNode(node.getNodeId()).reserved();
         node.getCpu().setCostFactor(reserved ? factor : factor * ONE_CORE_SLOWDOWN);
     }
 
-    /** Does what 'hotshard isolate' does. */
-    private void isolateSale() {
-        assertNull(control.runCommand(0, new Command.Isolate("event:" + SALE_EVENT_ID)));
-        control.waitForState(state -> getOwner(state, SALE_EVENT_ID).dedicated(), ControlledCluster.TIMEOUT_MS);
+    /** Does what 'hotshard isolate' does, and returns its duration in ms. */
+    private long isolateDates(Command command, int dateCount) {
+        long startNs = events.getMonotonicNs();
+        assertNull(control.runCommand(0, command));
+        for (int dateIndex = 0; dateIndex < dateCount; dateIndex++) {
+            long eventId = -dateIndex;
+            control.waitForState(state -> getOwner(state, eventId).dedicated(), ControlledCluster.TIMEOUT_MS);
+        }
+        return (events.getMonotonicNs() - startNs) / EventQueue.MS;
     }
 
     /** Offers the sale and a multiple of the background in an open loop for secondCount seconds, and reports the calls that ended then. */
@@ -149,7 +173,7 @@ final class ScaleScenario implements AutoCloseable {
         backgroundRecorder = new CallRecorder(startNs, secondCount);
         List<SimulatedCpu.Usage> startUsages = listUsages();
         long startTermSum = sumTerms();
-        scheduleArrivals(purchasesPerSecond, endNs, this::submitPurchase);
+        IntStream.range(0, purchaseRatesByDate.length).forEach(dateIndex -> scheduleArrivals(purchaseRatesByDate[dateIndex], endNs, () -> submitPurchase(-dateIndex)));
         scheduleArrivals(backgroundFactor * background.getCallsPerSecond(), endNs, this::submitBackgroundCall);
         cluster.runFor(secondCount * 1_000L);
         List<SimulatedCpu.Usage> endUsages = listUsages();
@@ -172,7 +196,7 @@ final class ScaleScenario implements AutoCloseable {
                 () -> pendingCalls.isEmpty() && scheduledRefundCount == 0,
                 ControlledCluster.TIMEOUT_MS,
                 () -> "pendingCallCount=" + pendingCalls.size());
-        for (long eventId = 0; eventId < AUDITED_EVENT_COUNT; eventId++) {
+        for (long eventId = 1 - purchaseRatesByDate.length; eventId < AUDITED_EVENT_COUNT; eventId++) {
             long orderCount = TicketingScenario.requireOk(
                             cluster.getRequests().executeRequest(application.countOrders, new Request(eventId, 0)))
                     .value();
@@ -220,8 +244,7 @@ final class ScaleScenario implements AutoCloseable {
         }
     }
 
-    private void submitPurchase() {
-        submitCall(saleClients, application.purchase, new Request(SALE_EVENT_ID, random.nextInt(FAN_COUNT)));
+    private void submitPurchase(long eventId) { submitCall(saleClients, application.purchase, new Request(eventId, random.nextInt(FAN_COUNT)));
     }
 
     private void scheduleRefund(Request request) {
@@ -265,11 +288,11 @@ final class ScaleScenario implements AutoCloseable {
         @Override
         public void handleResult(Result<Count> result) {
             finishCall(addedOrderCount, addedOrderCount);
-            if (request.eventId() != SALE_EVENT_ID) {
+            if (request.eventId() > SALE_EVENT_ID) {
                 backgroundRecorder.recordResult(startNs, events.getMonotonicNs());
             } else if (addedOrderCount > 0) {
                 purchaseRecorder.recordResult(startNs, events.getMonotonicNs());
-                gaps.recordPaidOrder(
+                gaps.recordPaidOrder(request.eventId(), 
                         cluster.getInitialState()
                                 .getDirectory()
                                 .findShardId(CrowdApplication.FAN.hashPartition(request.fanId())),
@@ -283,7 +306,7 @@ final class ScaleScenario implements AutoCloseable {
         public void handleError(CallException error) {
             int possibleCount = error.getOutcome() == Outcome.NOT_APPLIED ? 0 : addedOrderCount;
             finishCall(Math.min(0, possibleCount), Math.max(0, possibleCount));
-            (request.eventId() == SALE_EVENT_ID ? purchaseRecorder : backgroundRecorder).recordError();
+            (request.eventId() <= SALE_EVENT_ID ? purchaseRecorder : backgroundRecorder).recordError();
         }
 
         private void finishCall(int minAddedCount, int maxAddedCount) {

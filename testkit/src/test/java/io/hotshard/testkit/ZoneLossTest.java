@@ -79,22 +79,13 @@ final class ZoneLossTest {
     @ParameterizedTest
     @EnumSource(names = {"STEADY", "ZONE_STAYS_LOST", "ZONE_RETURNS", "REPLICAS_ARE_SPREAD"})
     void answersAllCallsPromptly(Step step) {
-        ScaleReport report = REPORTS.get(step);
-        for (CallRecorder calls : List.of(report.purchases(), report.background())) {
-            assertEquals(0, calls.getErrorCount(), report::toString);
-            assertTrue(calls.computeLatencyMs(99) <= MAX_LATENCY_MS, report::toString);
-        }
-        assertTrue(report.oldestCallMs() <= MAX_LATENCY_MS, report::toString);
+        REPORTS.get(step).assertPromptAnswers(MAX_LATENCY_MS);
     }
 
     private static void injectFaults(Step step) {
         switch (step) {
             case ZONE_LOST -> {
-                int zoneIndex =
-                        SCENARIO.getLeaderNode(ScaleScenario.SALE_EVENT_ID).getNodeId() % ScaleScenario.ZONE_COUNT;
-                lostNodes = SCENARIO.control.cluster.getNodes().stream()
-                        .filter(node -> node.getNodeId() % ScaleScenario.ZONE_COUNT == zoneIndex)
-                        .toList();
+                lostNodes = SCENARIO.listNodesInLeaderZone();
                 lostNodes.forEach(node -> node.crashProcess(true));
             }
             case SURVIVORS_RESTART -> {

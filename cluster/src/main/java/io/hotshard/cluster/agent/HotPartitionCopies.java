@@ -1,5 +1,6 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
@@ -62,8 +63,8 @@ final class HotPartitionCopies {
     }
 
     void sendCopies(ShardStatus status, ClusterState state, long nowMs) {
-        List<HotPartitions.Rate> rates = status.engine().hotPartitions().stream()
-                .map(hot -> new HotPartitions.Rate(hot.partition(), hot.callsPerSecond()))
+        List<PartitionRate> rates = status.engine().hotPartitions().stream()
+                .map(hot -> new PartitionRate(hot.partition(), hot.callsPerSecond()))
                 .toList();
         HotPartitions copy =
                 new HotPartitions(status.shardId(), status.replica().term(), rates);

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
@@ -89,7 +90,7 @@ final class ReportBuilder {
         long replyCount = status.engine().replyCount();
         Sample sample;
         if (previous == null || previous.report().term() != status.replica().term()) {
-            Load load = new Load(status.rowMemoryBytes(), 0, null, 0);
+            Load load = new Load(status.rowMemoryBytes(), 0, List.of());
             sample = new Sample(createLeaderReport(status, state, ranges, load), nowMs, nowMs, replyCount);
         } else {
             long elapsedMs = nowMs - previous.rateStartMs();
@@ -148,22 +149,21 @@ final class ReportBuilder {
     }
 
     private Load updateLoad(Load previous, ShardStatus status, long callsPerSecond) {
-        long thresholdPerSecond =
-                previous.hotPartition() == null ? options.hotCallsPerSecond() : options.getCooledCallsPerSecond();
-        Optional<HotPartition> hot = status.engine().hotPartitions().stream()
-                .findFirst()
-                .filter(partition -> partition.callsPerSecond() >= thresholdPerSecond);
+        List<PartitionRate> hotPartitions = status.engine().hotPartitions().stream()
+                .filter(hot -> hot.callsPerSecond() >= (previous.getCallsPerSecond(hot.partition()) == 0 ? options.hotCallsPerSecond() : options.getCooledCallsPerSecond()))
+                .map(hot -> new PartitionRate(hot.partition(), hot.callsPerSecond()))
+                .toList();
         // A fixed step could leave the rate of a cooled partition above a low threshold for ever.
         long minRateChange = options.hotCallsPerSecond() / 20;
-        long hotCallsPerSecond = hot.map(HotPartition::callsPerSecond).orElse(0L);
+        
         // The controller subtracts one rate from the other, so they are reported together.
         boolean ratesChanged = hasChanged(previous.callsPerSecond(), callsPerSecond, minRateChange)
-                || hasChanged(previous.hotCallsPerSecond(), hotCallsPerSecond, minRateChange);
+                || hotPartitions.size() != previous.hotPartitions().size()
+                || hotPartitions.stream().anyMatch(hot -> hasChanged(previous.getCallsPerSecond(hot.partition()), hot.callsPerSecond(), minRateChange));
         return new Load(
                 suppressNoise(previous.rowBytes(), status.rowMemoryBytes(), MIN_BYTES_CHANGE),
                 ratesChanged ? callsPerSecond : previous.callsPerSecond(),
-                hot.map(HotPartition::partition).orElse(null),
-                ratesChanged ? hotCallsPerSecond : previous.hotCallsPerSecond());
+                ratesChanged ? hotPartitions : previous.hotPartitions());
     }
 
     private static LeaderReport createLeaderReport(

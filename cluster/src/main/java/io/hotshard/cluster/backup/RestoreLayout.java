@@ -111,8 +111,7 @@ final class RestoreLayout {
             }
         }
         for (ShardRecord shard : state.getDataShards()) {
-            if (shard.isolation() != null) {
-                long hash = shard.isolation().getHash();
+            for (Isolation isolation : shard.isolations()) { long hash = isolation.getHash();
                 planned = planned.withRange(new ShardRange(hash, hash, shard.shardId()));
             }
         }
@@ -127,7 +126,7 @@ final class RestoreLayout {
             shardIdsByBackupShardId.put(generalShardIds.get(index), presentShardIds.get(index));
         }
         Iterator<ShardRecord> spares = state.getDataShards().stream()
-                .filter(shard -> shard.dedicated() && shard.isolation() == null)
+                .filter(shard -> shard.dedicated() && !shard.hasIsolation())
                 .filter(shard -> !shard.getDataNodeIds().isEmpty())
                 .iterator();
         for (int backupShardId : dedicatedShardIds) {

@@ -30,7 +30,7 @@ final class ArbiterSelector {
         this.view = view;
         this.state = state;
         arbiterCounts = new int[state.getNodes().size()];
-        isolationNodeIds = state.collectNodeIds(shard -> shard.isolation() != null);
+        isolationNodeIds = state.collectNodeIds(ShardRecord::hasIsolation);
         for (ShardRecord shard : state.getShards()) {
             shard.replicas().arbiterNodeIds().forEach(nodeId -> arbiterCounts[nodeId]++);
             LeaderReport leader = view.findLeader(shard.shardId());

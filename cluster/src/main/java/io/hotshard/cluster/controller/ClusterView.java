@@ -203,7 +203,7 @@ public final class ClusterView {
     private void addLeader(LeaderReport leader) {
         leadersByShardId.merge(
                 leader.shardId(), leader, (first, second) -> first.term() > second.term() ? first : second);
-        if (leader.load().hotPartition() != null) {
+        if (!leader.load().hotPartitions().isEmpty()) {
             lastHotTimesMs.put(leader.shardId(), nowMs);
         }
     }

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.controller;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
@@ -17,7 +18,7 @@ public sealed interface Command {
             PutSetting.class,
             AddShard.class,
             CancelRemoval.class,
-            IsolateOnNodes.class));
+            IsolateOnNodes.class, IsolatePartitions.class));
 
     /** Adds node, whose ID must be the next unused one. */
     record AddNode(NodeRecord node) implements Command {}
@@ -33,6 +34,17 @@ public sealed interface Command {
 
     /** Like {@link Isolate}, for a restore. Nodes are selected as for {@link AddShard}. */
     record IsolateOnNodes(String partition, List<Integer> preferredNodeIds) implements Command {}
+
+    /**
+     * Packs partitions into shared dedicated shards by their expected peak rates. It is refused if the nodes cannot carry
+     * them, and the earlier ones, after the loss of any zone.
+     *
+     * @param nodeCallsPerSecond the calls that one node can serve as a leader; 0 keeps the present value or the default
+     * @param dryRun whether to change nothing
+     * @param force whether to accept overloaded nodes
+     */
+    record IsolatePartitions(List<PartitionRate> partitions, long nodeCallsPerSecond, boolean dryRun, boolean force)
+            implements Command {}
 
     /** Returns an isolated partition to a general shard. */
     record EndIsolation(String partition) implements Command {}
@@ -53,7 +65,7 @@ public sealed interface Command {
             implements Command {}
 
     default boolean selectsNodes() {
-        return this instanceof Isolate || this instanceof IsolateOnNodes || this instanceof AddShard;
+        return this instanceof Isolate || this instanceof IsolateOnNodes || this instanceof IsolatePartitions || this instanceof AddShard;
     }
 
     default byte[] encodeBytes() {

@@ -1,5 +1,8 @@
 package io.hotshard.cluster.controller;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.ClusterState;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 final class Commands {
 
     private static final int MAX_ISOLATION_COUNT = 256;
+    private static final long MAX_CALLS_PER_SECOND = 1_000_000_000;
 
     /** An upper bound, which tiny rows in partitions of their own approach most closely. */
     private static final int MAX_ROW_BYTES_PER_BACKUP_BYTE = 16;
@@ -38,7 +42,8 @@ final class Commands {
             case Command.Isolate(String partition) -> isolatePartition(view, plan, partition, List.of());
             case Command.IsolateOnNodes(String partition, List<Integer> nodeIds) ->
                 isolatePartition(view, plan, partition, nodeIds);
-            case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
+            case Command.IsolatePartitions sale -> isolatePartitions(view, plan, sale);
+ case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
             case Command.PutSetting setting -> putSetting(view, plan, setting);
             case Command.AddShard shard -> addShard(view, plan, shard);
         }
@@ -149,21 +154,56 @@ final class Commands {
         Isolation isolation = new Isolation(partition, false);
         ShardRecord shard = plan.getState().findIsolatingShard(isolation.getHash());
         ShardRecord owner = plan.getState().getOwner(isolation.getHash());
-        if (shard != null) {
-            plan.putShard(shard.withIsolation(isolation));
-        } else if (plan.getState().getDataShards().stream()
-                        .filter(other -> other.isolation() != null)
-                        .count()
-                >= MAX_ISOLATION_COUNT) {
-            throw new IllegalArgumentException(
-                    MAX_ISOLATION_COUNT + " partitions are isolated; end an isolation first");
+        requireIsolationCount(plan.getState(), List.of(isolation.getHash()));
+        if (shard != null && shard.isolations().size() == 1) {
+            plan.putShard(shard.withIsolations(List.of(isolation), 0));
         } else if (view.isRecovering()) {
             throw createRecoveryRefusal(view, plan);
-        } else if (owner.dedicated() && owner.isolation() == null) {
+        } else if (owner.dedicated() && !owner.hasIsolation()) {
             // The partition's return is refused or unfinished. If a running move completes, the shard fetches it again.
-            plan.putShard(owner.withIsolation(isolation));
-        } else if (!IsolationPolicy.startIsolation(view, plan, isolation, _ -> true, preferredNodeIds)) {
+            plan.putIsolatingShard(owner.withIsolation(isolation));
+        } else if (!IsolationPolicy.startIsolation(view, plan, List.of(isolation), 0, _ -> true, preferredNodeIds)) {
             throw new InsufficientNodesException("isolating " + partition, view, plan.getState());
+        }
+    }
+
+    private static void isolatePartitions(ClusterView view, Plan plan, Command.IsolatePartitions command) {
+        if (command.partitions().isEmpty()) {
+            throw new IllegalArgumentException("partitions must not be empty");
+        }
+        requireRate("nodeCallsPerSecond", command.nodeCallsPerSecond(), 0);
+        Set<Long> hashes = new HashSet<>();
+        for (PartitionRate rate : command.partitions()) {
+            if (!hashes.add(Isolation.hashPartition(rate.partition()))) {
+                throw new IllegalArgumentException("partition " + rate.partition() + " is listed twice");
+            }
+            requireRate(rate.partition() + ": callsPerSecond", rate.callsPerSecond(), 1);
+        }
+        requireIsolationCount(plan.getState(), List.copyOf(hashes));
+        if (view.isRecovering()) {
+            throw createRecoveryRefusal(view, plan);
+        }
+        ClusterState state = SalePlanner.planSale(view, plan.getState(), command.partitions(), command.nodeCallsPerSecond());
+        List<String> problems = new SaleAssessment(state).listProblems();
+        if (!problems.isEmpty() && !command.force()) {
+            throw new InsufficientNodesException("the nodes cannot carry the sale: " + String.join("; ", problems), view.findUnresponsiveNodeIds(state));
+        }
+        if (!command.dryRun()) {
+            state.getDataShards().forEach(plan::putShard);
+        }
+    }
+
+    private static void requireRate(String name, long callsPerSecond, long minCallsPerSecond) {
+        if (callsPerSecond < minCallsPerSecond || callsPerSecond > MAX_CALLS_PER_SECOND) {
+            throw new IllegalArgumentException(name + "=" + callsPerSecond + " must be from " + minCallsPerSecond + " to " + MAX_CALLS_PER_SECOND);
+        }
+    }
+
+    private static void requireIsolationCount(ClusterState state, List<Long> hashes) {
+        long addedCount = hashes.stream().filter(hash -> state.findIsolatingShard(hash) == null).count();
+        long isolationCount = state.listIsolations().size() + addedCount;
+        if (addedCount > 0 && isolationCount > MAX_ISOLATION_COUNT) {
+            throw new IllegalArgumentException("isolationCount=" + isolationCount + " would exceed " + MAX_ISOLATION_COUNT + "; end an isolation first");
         }
     }
 
@@ -222,9 +262,6 @@ final class Commands {
         if (owner.dedicated()) {
             view.getMoveBackoff().endDelay(owner.shardId());
         }
-        ShardRecord shard = plan.getState().findIsolatingShard(hash);
-        if (shard != null) {
-            plan.putShard(shard.withIsolation(null));
-        }
+        plan.endIsolation(hash);
     }
 }

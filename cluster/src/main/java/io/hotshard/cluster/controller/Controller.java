@@ -118,7 +118,7 @@ public final class Controller {
                 new RepairPolicy(),
                 new ZoneAvoidancePolicy(),
                 new SpareShardPolicy(),
-                new HotPartitionPolicy(),
+                new HotPartitionPolicy(), new SaleBalancer(),
                 new IsolationPolicy(),
                 new BalancePolicy(initialState));
     }

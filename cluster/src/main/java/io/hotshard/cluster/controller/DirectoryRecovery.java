@@ -44,11 +44,10 @@ final class DirectoryRecovery {
         if (current != null) {
             return current.withReplicas(lost.replicas());
         }
-        Isolation isolation = lost.isolation();
-        boolean isolatedAgain = isolation != null
-                && state.getShards().stream()
-                        .map(ShardRecord::isolation)
-                        .anyMatch(other -> other != null && other.partition().equals(isolation.partition()));
-        return lost.withRanges(List.of()).withOutgoingMove(null).withIsolation(isolatedAgain ? null : isolation);
+        List<Isolation> isolations = lost.isolations().stream()
+                // A cached record is validated only after this merge, so its partition can have no hash.
+                .filter(isolation -> state.listIsolations().stream().noneMatch(other -> other.partition().equals(isolation.partition())))
+                .toList();
+        return lost.withRanges(List.of()).withOutgoingMove(null).withIsolations(isolations, lost.nodeCallsPerSecond());
     }
 }

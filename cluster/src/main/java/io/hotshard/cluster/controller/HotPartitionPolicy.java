@@ -1,5 +1,6 @@
 package io.hotshard.cluster.controller;
 
+import java.util.Optional;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 
 /**
  * Isolates a hot partition whose node is busy, and ends that once it has cooled. A move that surely gains starts within
- * seconds: one to reserved nodes, or to nodes with far less other load. Any other move only separates the partition from
+ * seconds: one to a shared shard with spare capacity, to reserved nodes, or to nodes with far less other load. Any other move only separates the partition from
  * the rest of its shard, and waits for isolationDelayMs. See journal/design/placement.md.
  */
 final class HotPartitionPolicy implements Policy {
@@ -30,13 +31,14 @@ final class HotPartitionPolicy implements Policy {
 
     private final Map<Integer, HotPartition> hotPartitionsByShardId = new HashMap<>();
     private final Stopwatches<Integer> competitionTimes = new Stopwatches<>();
-    private final Stopwatches<Integer> coolingTimes = new Stopwatches<>();
+    private final Stopwatches<Long> coolingTimes = new Stopwatches<>();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
+ coolingTimes.removeKeys(hash -> plan.getState().findIsolatingShard(hash) == null);
         for (ShardRecord shard : plan.getState().getDataShards()) {
             if (shard.dedicated()) {
-                endCooledIsolation(view, plan, shard);
+                shard.isolations().forEach(isolation -> endCooledIsolation(view, plan, shard, isolation));
             } else {
                 observeHotPartition(view, shard.shardId());
             }
@@ -44,13 +46,13 @@ final class HotPartitionPolicy implements Policy {
         // The hottest partition gets the first choice of nodes.
         hotPartitionsByShardId.entrySet().stream()
                 .sorted(Comparator.comparingLong(
-                        entry -> -view.getLoad(entry.getKey()).hotCallsPerSecond()))
+                        entry -> -view.getLoad(entry.getKey()).getHottestCallsPerSecond()))
                 .forEach(entry -> isolatePartition(
                         view, plan, Objects.requireNonNull(view.findLeader(entry.getKey())), entry.getValue()));
     }
 
     private void observeHotPartition(ClusterView view, int shardId) {
-        String partition = view.getLoad(shardId).hotPartition();
+        String partition = view.getLoad(shardId).findHottestPartition();
         if (partition == null) {
             hotPartitionsByShardId.remove(shardId);
             competitionTimes.observeCondition(shardId, false, view.getTimeMs());
@@ -67,7 +69,7 @@ final class HotPartitionPolicy implements Policy {
         ControlOptions options = view.getOptions();
         NodeSelector selector = new NodeSelector(view, plan.getState());
         long otherCallsPerSecond =
-                selector.getCallsPerSecond(leader.nodeId()) - leader.load().hotCallsPerSecond();
+                selector.getCallsPerSecond(leader.nodeId()) - leader.load().getHottestCallsPerSecond();
         long hotMs = view.getTimeMs() - hot.sinceMs();
         long competitionMs = competitionTimes.observeCondition(
                 leader.shardId(), hasCompetition(leader.load(), otherCallsPerSecond, options), view.getTimeMs());
@@ -76,6 +78,14 @@ final class HotPartitionPolicy implements Policy {
                 || busyPercent < MIN_SOURCE_BUSY_PERCENT
                 || !view.canStartMove(leader.shardId())
                 || plan.getState().findIsolatingShard(isolation.getHash()) != null) {
+            return;
+        }
+        Isolation rated = isolation.withCallsPerSecond(leader.load().getHottestCallsPerSecond());
+        Optional<ShardRecord> sharedShard = SalePlanner.listDestinations(plan.getState(), rated)
+                .filter(shard -> view.findLeader(shard.shardId()) != null)
+                .findFirst();
+        if (sharedShard.isPresent()) {
+            plan.putIsolatingShard(sharedShard.get());
             return;
         }
         ShardRecord source = plan.getState().getShard(leader.shardId());
@@ -94,20 +104,18 @@ final class HotPartitionPolicy implements Policy {
 
     /** Other shards' leaders leave a busy node by themselves, so only the partition's own shard needs a move. */
     private static boolean hasCompetition(Load load, long otherNodeCallsPerSecond, ControlOptions options) {
-        return load.callsPerSecond() - load.hotCallsPerSecond() >= options.getCooledCallsPerSecond()
-                && otherNodeCallsPerSecond >= MIN_COMPETING_LOAD_FRACTION * load.hotCallsPerSecond();
+        return load.callsPerSecond() - load.getHottestCallsPerSecond() >= options.getCooledCallsPerSecond()
+                && otherNodeCallsPerSecond >= MIN_COMPETING_LOAD_FRACTION * load.getHottestCallsPerSecond();
     }
 
-    private void endCooledIsolation(ClusterView view, Plan plan, ShardRecord shard) {
-        Isolation isolation = shard.isolation();
-        boolean cooling = isolation != null
-                && isolation.automatic()
-                && view.getLoad(plan.getState().getOwner(isolation.getHash()).shardId())
-                                .callsPerSecond()
-                        < view.getOptions().getCooledCallsPerSecond();
-        if (coolingTimes.observeCondition(shard.shardId(), cooling, view.getTimeMs())
-                >= view.getOptions().getCoolingDelayMs()) {
-            plan.putShard(shard.withIsolation(null));
+    private void endCooledIsolation(ClusterView view, Plan plan, ShardRecord shard, Isolation isolation) {
+        long hash = isolation.getHash();
+        Load load = view.getLoad(plan.getState().getOwner(hash).shardId());
+        long callsPerSecond = shard.isShared() ? load.getCallsPerSecond(isolation.partition()) : load.callsPerSecond();
+        boolean cooling = callsPerSecond < view.getOptions().getCooledCallsPerSecond()
+                && isolation.automatic();
+        if (coolingTimes.observeCondition(hash, cooling, view.getTimeMs()) >= view.getOptions().getCoolingDelayMs()) {
+            plan.endIsolation(hash);
         }
     }
 }

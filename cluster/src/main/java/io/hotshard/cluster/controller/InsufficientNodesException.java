@@ -1,5 +1,6 @@
 package io.hotshard.cluster.controller;
 
+import java.util.List;
 import io.hotshard.cluster.directory.ClusterState;
 
 /** Refuses a command that could succeed once further nodes have reported. */
@@ -11,5 +12,9 @@ final class InsufficientNodesException extends IllegalArgumentException {
                 + NodeSelector.getReplicationFactor(state)
                 + " machines, and in three zones if as many are live; unresponsiveNodeIds="
                 + view.findUnresponsiveNodeIds(state));
+    }
+
+    InsufficientNodesException(String message, List<Integer> unresponsiveNodeIds) {
+        super(unresponsiveNodeIds.isEmpty() ? message : message + "; unresponsiveNodeIds=" + unresponsiveNodeIds);
     }
 }

@@ -22,7 +22,7 @@ final class IsolationPolicy implements Policy {
     public void planChanges(ClusterView view, Plan plan) {
         for (ShardRecord shard : plan.getState().getDataShards()) {
             if (shard.dedicated()) {
-                fetchPartition(view, plan, shard.shardId());
+                shard.isolations().forEach(isolation -> fetchPartition(view, plan, shard.shardId(), isolation.getHash()));
                 returnOtherRanges(view, plan, shard.shardId());
             }
         }
@@ -33,13 +33,11 @@ final class IsolationPolicy implements Policy {
      * zone would have their majority although three zones have live nodes.
      */
     static boolean startIsolation(ClusterView view, Plan plan, Isolation isolation, Predicate<NodeRecord> filter) {
-        return startIsolation(view, plan, isolation, filter, List.of());
+        return startIsolation(view, plan, List.of(isolation), 0, filter, List.of());
     }
 
-    static boolean startIsolation(
-            ClusterView view,
-            Plan plan,
-            Isolation isolation,
+    /** With a positive nodeCallsPerSecond, the shard is shared. */
+    static boolean startIsolation(ClusterView view, Plan plan, List<Isolation> isolations, long nodeCallsPerSecond,
             Predicate<NodeRecord> filter,
             List<Integer> preferredNodeIds) {
         NodeSelector selector = new NodeSelector(view, plan.getState(), preferredNodeIds);
@@ -52,7 +50,7 @@ final class IsolationPolicy implements Policy {
                 .orElse(null);
         ShardRecord shard = Objects.requireNonNullElse(
                         spare, ShardRecord.createSpare(plan.getNextShardId(), ReplicaSet.createStable(List.of())))
-                .withIsolation(isolation);
+                .withIsolations(isolations, nodeCallsPerSecond);
         List<Integer> nodeIds = selector.selectAllNodes(shard, filter);
         if (nodeIds.isEmpty() || view.isRecovering()) {
             return false;
@@ -64,22 +62,19 @@ final class IsolationPolicy implements Policy {
                 && ZoneSpread.canSurviveZoneLoss(plan.getState(), placed, node -> view.isLive(node.nodeId()))) {
             return false;
         }
-        plan.putShard(placed);
+        plan.putIsolatingShard(placed);
         return true;
     }
 
-    /** A node follows a redirect only to a shard that it knows, so the move waits until all do. */
-    private static void fetchPartition(ClusterView view, Plan plan, int shardId) {
+    /** A node follows a redirect only to a shard that it knows, so its first move waits until all do. */
+ private static void fetchPartition(ClusterView view, Plan plan, int shardId, long hash) {
         ClusterState state = plan.getState();
         ShardRecord shard = state.getShard(shardId);
-        if (shard.isolation() == null || !shard.replicas().isStable()) {
-            return;
-        }
-        long hash = shard.isolation().getHash();
+        
         ShardRecord owner = state.getOwner(hash);
-        if (owner.shardId() != shardId
+        if (shard.replicas().isStable() && owner.shardId() != shardId
                 && owner.outgoingMove() == null
-                && view.isVersionKnown(state.getShardVersion(shardId))) {
+                && (!shard.ranges().isEmpty() || view.isVersionKnown(state.getShardVersion(shardId)))) {
             plan.putShard(owner.withOutgoingMove(new ShardRange(hash, hash, shardId)));
         }
     }
@@ -88,7 +83,7 @@ final class IsolationPolicy implements Policy {
         ShardRecord shard = plan.getState().getShard(shardId);
         if (shard.outgoingMove() == null && view.canStartMove(shardId)) {
             shard.ranges().stream()
-                    .flatMap(range -> excludePartition(range, shard.isolation()))
+                    .flatMap(range -> excludeIsolatedPartitions(range, plan.getState()))
                     .findFirst()
                     .map(range -> range.withShardId(
                             view.getMoveBackoff().hasRefusal(shardId)
@@ -98,9 +93,13 @@ final class IsolationPolicy implements Policy {
         }
     }
 
-    private static Stream<ShardRange> excludePartition(ShardRange range, @Nullable Isolation isolation) {
+    /** A partition that another dedicated shard fetches goes there directly. */
+    private static Stream<ShardRange> excludeIsolatedPartitions(ShardRange range, ClusterState state) {
+        if (range.firstHash() == range.lastHash()) {
+            return state.findIsolatingShard(range.firstHash()) == null ? Stream.of(range) : Stream.empty();
+        }
         RangeMap ranges = RangeMap.UNASSIGNED.withRange(range);
-        if (isolation != null) {
+        for (Isolation isolation : state.listIsolations()) {
             ranges = ranges.withRange(new ShardRange(isolation.getHash(), isolation.getHash(), Frames.NO_SHARD));
         }
         return ranges.getRangesOfShard(range.shardId()).stream();

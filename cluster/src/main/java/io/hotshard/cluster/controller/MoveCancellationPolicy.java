@@ -1,5 +1,6 @@
 package io.hotshard.cluster.controller;
 
+import java.util.List;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
@@ -22,17 +23,13 @@ final class MoveCancellationPolicy implements Policy {
 
     private static void cancelMoveIfNeeded(ClusterView view, Plan plan, int sourceShardId, ShardRange move) {
         ShardRecord destination = plan.getState().getShard(move.shardId());
-        Isolation isolation = destination.isolation();
-        boolean isolates = isolation != null && move.containsHash(isolation.getHash());
+        List<Long> isolatedHashes = destination.isolations().stream().map(Isolation::getHash).filter(move::containsHash).toList();
         LeaderReport leader = view.findLeader(sourceShardId);
         boolean refused = leader != null && move.equals(leader.refusedMove());
         if (refused) {
             view.getMoveBackoff().recordRefusal(sourceShardId, view.getTimeMs());
-        }
-        if (refused && isolates) {
-            plan.putShard(destination.withIsolation(null));
-        }
-        if (refused || (destination.dedicated() && !isolates)) {
+        isolatedHashes.forEach(plan::endIsolation); }
+        if (refused || (destination.dedicated() && isolatedHashes.isEmpty())) {
             plan.putShard(plan.getState().getShard(sourceShardId).withOutgoingMove(null));
         }
     }

@@ -53,7 +53,7 @@ final class NodeSelector {
         rowBytes = new long[nodeCount];
         callsPerSecond = new long[nodeCount];
         state.getDataShards().stream()
-                .filter(shard -> shard.isGeneral() || shard.isolation() != null)
+                .filter(shard -> shard.isGeneral() || shard.hasIsolation())
                 .forEach(this::addShard);
     }
 
@@ -72,6 +72,11 @@ final class NodeSelector {
 
     /** Returns the best node to join keptNodeIds as a replica of shard. */
     Optional<Integer> selectNode(ShardRecord shard, List<Integer> keptNodeIds, Predicate<NodeRecord> filter) {
+        return selectNode(shard, keptNodeIds, keptNodeIds.isEmpty(), filter);
+    }
+
+    /** Unless the node is to be the preferred leader, the first of keptNodeIds is. */
+    Optional<Integer> selectNode(ShardRecord shard, List<Integer> keptNodeIds, boolean selectsLeader, Predicate<NodeRecord> filter) {
         List<NodeRecord> keptNodes = keptNodeIds.stream().map(state::getNode).toList();
         Comparator<NodeRecord> byZoneUse = Comparator.comparingLong(node -> keptNodes.stream()
                 .filter(kept -> kept.zone().equals(node.zone()))
@@ -87,7 +92,8 @@ final class NodeSelector {
                         .thenComparing(byZoneUse)
                         .thenComparing(node -> lacksDiskSpace(view, node, shard))
                         .thenComparingInt(node -> -preferredNodeIds.reversed().indexOf(node.nodeId()))
-                        .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())
+                        .thenComparing(shard.isShared() ? new SaleLoads(state, shard.shardId()).orderNodes(shard, selectsLeader || keptNodes.isEmpty() ? null : keptNodes.getFirst()) : (_, _) -> 0)
+ .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())
                         .thenComparing(orderByInterference(shard, keptNodeIds)))
                 .map(NodeRecord::nodeId);
     }
@@ -201,7 +207,7 @@ final class NodeSelector {
         ZoneSpread leaders = new ZoneSpread(
                 state,
                 state.getDataShards().stream()
-                        .filter(shard -> shard.isolation() != null)
+                        .filter(ShardRecord::hasIsolation)
                         .map(shard -> shard.getDataNodeIds().getFirst())
                         .toList());
         return Comparator.<NodeRecord, Boolean>comparing(node -> !node.reserved())
@@ -228,11 +234,11 @@ final class NodeSelector {
         }
     }
 
-    /** A dedicated shard counts with its partition's calls even before that has arrived. */
+    /** A dedicated shard counts with its partitions' calls even before those have arrived. */
     private long estimateCallsPerSecond(ShardRecord shard) {
-        return shard.isolation() != null && shard.ranges().isEmpty()
-                ? view.getLoad(state.getOwner(shard.isolation().getHash()).shardId())
-                        .hotCallsPerSecond()
-                : view.getLoad(shard.shardId()).callsPerSecond();
+        long expectedCallsPerSecond = shard.isolations().stream()
+                .mapToLong(isolation -> Math.max(isolation.callsPerSecond(), view.getLoad(state.getOwner(isolation.getHash()).shardId()).getCallsPerSecond(isolation.partition())))
+                .sum();
+        return Math.max(expectedCallsPerSecond, view.getLoad(shard.shardId()).callsPerSecond());
     }
 }

@@ -5,6 +5,7 @@ import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import java.util.Arrays;
@@ -70,6 +71,23 @@ public final class Plan {
     void putShard(ShardRecord shard) {
         if (!shard.equals(state.findShard(shard.shardId()))) {
             applyRecords(List.of(), List.of(shard), List.of());
+        }
+    }
+
+    /** Records shard, and takes its partitions from the shards that have isolated them so far. */
+    void putIsolatingShard(ShardRecord shard) {
+        shard.isolations().forEach(isolation -> endIsolation(isolation.getHash(), shard.shardId()));
+        putShard(shard);
+    }
+
+    void endIsolation(long partitionHash) {
+        endIsolation(partitionHash, Frames.NO_SHARD);
+    }
+
+    private void endIsolation(long partitionHash, int keptShardId) {
+        ShardRecord shard = state.findIsolatingShard(partitionHash);
+        if (shard != null && shard.shardId() != keptShardId) {
+            putShard(shard.withoutIsolation(partitionHash));
         }
     }
 

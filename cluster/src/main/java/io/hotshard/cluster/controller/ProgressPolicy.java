@@ -64,7 +64,7 @@ final class ProgressPolicy implements Policy {
     /** An isolation can select a node that has just failed. Returns false if it finds no other nodes. */
     private static boolean restartIsolation(ClusterView view, Plan plan, ShardRecord shard) {
         abandonShard(plan, shard);
-        return IsolationPolicy.startIsolation(view, plan, Objects.requireNonNull(shard.isolation()), _ -> true);
+        return IsolationPolicy.startIsolation(view, plan, shard.isolations(), shard.nodeCallsPerSecond(), _ -> true, List.of());
     }
 
     private static boolean hasLostNode(ClusterView view, ShardRecord shard) {

@@ -78,9 +78,12 @@ final class RepairPolicy implements Policy {
                                 || !NodeSelector.lacksDiskSpace(view, node, shard)));
     }
 
-    /** These are too few to fill the remaining nodes. An unfinished copy must end before its shard can get an arbiter. */
+    /**
+     * These are too few to fill the remaining nodes, whereas shared shards would take the relays of a sale at its peak. An
+     * unfinished copy must end before its shard can get an arbiter.
+     */
     private static boolean isRepairedDuringOutage(ShardRecord shard) {
-        return shard.isDirectory() || shard.isolation() != null || isCopyingData(shard);
+        return shard.isDirectory() || (shard.hasIsolation() && !shard.isShared()) || isCopyingData(shard);
     }
 
     private static boolean isCopyingData(ShardRecord shard) {
@@ -134,13 +137,16 @@ final class RepairPolicy implements Policy {
         }
         List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
         dataNodeIds.removeIf(nodeId -> nodeId == oldNodeId);
-        if (shard.getDataNodeIds().getFirst() == oldNodeId) {
+        boolean replacesLeader = shard.getDataNodeIds().getFirst() == oldNodeId;
+        // The followers of a shared shard have the capacity to lead it only until another failure.
+        boolean selectsLeader = replacesLeader && shard.isShared();
+        if (replacesLeader && !selectsLeader) {
             // Preferring the present leader saves a transfer.
             dataNodeIds.sort(Comparator.comparing(nodeId -> nodeId != leader.nodeId()));
         }
         Optional<Integer> newNodeId = new NodeSelector(view, plan.getState())
-                .selectNode(shard, dataNodeIds, node -> node.nodeId() != oldNodeId && filter.test(node));
-        newNodeId.ifPresent(dataNodeIds::add);
+                .selectNode(shard, dataNodeIds, selectsLeader, node -> node.nodeId() != oldNodeId && filter.test(node));
+        newNodeId.ifPresent(selectsLeader ? dataNodeIds::addFirst : dataNodeIds::addLast);
         boolean directoryShrinks = shard.isDirectory()
                 && !plan.getState().getNode(oldNodeId).isActive()
                 && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));

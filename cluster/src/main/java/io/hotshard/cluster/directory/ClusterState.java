@@ -1,5 +1,7 @@
 package io.hotshard.cluster.directory;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.NodeZones;
@@ -33,6 +35,9 @@ public final class ClusterState {
     private final VersionedMap<String, SettingRecord> settings;
     /** Computed on first use. Racing threads compute equal values. */
     private @Nullable Directory directory;
+
+    /** Likewise. */
+    private @Nullable Map<Long, ShardRecord> isolatingShardsByHash;
 
     private ClusterState(
             long version,
@@ -113,10 +118,18 @@ public final class ClusterState {
 
     /** Returns the shard that is dedicated to a partition, whether or not the partition has arrived there. */
     public @Nullable ShardRecord findIsolatingShard(long partitionHash) {
-        return getShards().stream()
-                .filter(shard -> shard.isolation() != null && shard.isolation().getHash() == partitionHash)
-                .findFirst()
-                .orElse(null);
+        Map<Long, ShardRecord> shardsByHash = isolatingShardsByHash;
+        if (shardsByHash == null) {
+            Map<Long, ShardRecord> entries = new HashMap<>();
+            getShards().forEach(shard -> shard.isolations().forEach(isolation -> entries.putIfAbsent(isolation.getHash(), shard)));
+            shardsByHash = Map.copyOf(entries);
+            isolatingShardsByHash = shardsByHash;
+        }
+        return shardsByHash.get(partitionHash);
+    }
+
+    public List<Isolation> listIsolations() {
+        return getShards().stream().flatMap(shard -> shard.isolations().stream()).toList();
     }
 
     /** Returns whether a partition is on its dedicated shard if it has one, on a general shard if not, and stays. */
@@ -128,9 +141,7 @@ public final class ClusterState {
     }
 
     public List<String> listPartitionsIsolatedByOperator() {
-        return getDataShards().stream()
-                .filter(ShardRecord::isIsolatedByOperator)
-                .map(shard -> Objects.requireNonNull(shard.isolation()).partition())
+        return listIsolations().stream().filter(isolation -> !isolation.automatic()).map(Isolation::partition)
                 .toList();
     }
 
@@ -221,7 +232,7 @@ public final class ClusterState {
             requireValid(
                     shard.replicas().listMemberNodeIds().stream().allMatch(nodeId -> findNode(nodeId) != null), shard);
             requireValid(shard.ranges().stream().allMatch(range -> range.shardId() == shard.shardId()), shard);
-            requireValid(shard.isolation() == null || shard.isolation().hasValidPartition(), shard);
+            requireValid(shard.isolations().stream().allMatch(Isolation::hasValidPartition), shard);
         }
         var _ = Directory.decodeFrame(getDirectory().encodeFrame());
     }
@@ -256,12 +267,16 @@ public final class ClusterState {
         Predicate<NodeRecord> canRelay = node -> node.isActive() && !node.zone().equals(avoidedZone);
         Set<Integer> occupiedNodeIds = collectNodeIds(shard -> !shard.isSpare());
         List<Integer> announcedShardIds = listShardIds(ShardRecord::isIsolatedByOperator);
+        List<Integer> saleShardIds = announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds;
+        List<Integer> spareNodeIds = zones.interleaveZones(listNodeIds(
+                node -> canRelay.test(node) && node.reserved() && !occupiedNodeIds.contains(node.nodeId())));
+        int activeNodeCount = listNodeIds(NodeRecord::isActive).size();
         return new RelayCandidates(
-                zones.interleaveZones(listNodeIds(
-                        node -> canRelay.test(node) && node.reserved() && !occupiedNodeIds.contains(node.nodeId()))),
+                spareNodeIds,
                 zones.interleaveZones(listNodeIds(canRelay.and(NodeRecord::acceptsGeneralShards))),
-                announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds,
-                listNodeIds(NodeRecord::isActive).size());
+                saleShardIds,
+                RelayGroups.assignRelays(saleShardIds.stream().map(this::getShard).toList(), spareNodeIds, zones, RelayCandidates.countRelays(activeNodeCount)),
+                activeNodeCount);
     }
 
     private List<Integer> listShardIds(Predicate<ShardRecord> filter) {

@@ -5,13 +5,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The decision to give a partition its own shard.
+ * The decision to keep a partition on a dedicated shard.
  *
  * @param partition such as event:42
  * @param automatic whether the controller decided it, and so ends it when the partition has cooled
+ * @param callsPerSecond the expected peak, or 0 if the partition has its shard to itself
  */
-public record Isolation(String partition, boolean automatic) {
+public record Isolation(String partition, boolean automatic, long callsPerSecond) {
     private static final Pattern PARTITION = Pattern.compile("(\\w{1,100}):(-?[0-9]{1,19})");
+
+    public Isolation(String partition, boolean automatic) {
+        this(partition, automatic, 0);
+    }
 
     /** Returns the hash of a partition such as event:42, or throws IllegalArgumentException. */
     public static long hashPartition(String partition) {
@@ -29,6 +34,10 @@ public record Isolation(String partition, boolean automatic) {
         } catch (IllegalArgumentException _) {
             return false;
         }
+    }
+
+    public Isolation withCallsPerSecond(long newCallsPerSecond) {
+        return new Isolation(partition, automatic, newCallsPerSecond);
     }
 
     public long getHash() {

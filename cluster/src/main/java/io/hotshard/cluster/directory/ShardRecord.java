@@ -1,5 +1,6 @@
 package io.hotshard.cluster.directory;
 
+import java.util.ArrayList;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ranges what the shard last reported owning; the shard itself is the authority
  * @param outgoingMove the range that the shard must give away, with its destination
- * @param dedicated whether the shard serves only an isolated partition; without one, it is a spare
+ * @param dedicated whether the shard serves only isolated partitions; without one, it is a spare
+ * @param nodeCallsPerSecond the calls that one node can serve as a leader if the shard is shared, or else 0
  */
 public record ShardRecord(
         int shardId,
@@ -17,13 +19,13 @@ public record ShardRecord(
         List<ShardRange> ranges,
         @Nullable ShardRange outgoingMove,
         boolean dedicated,
-        @Nullable Isolation isolation) {
+        List<Isolation> isolations, long nodeCallsPerSecond) {
     public static ShardRecord createGeneral(int shardId, ReplicaSet replicas, List<ShardRange> ranges) {
-        return new ShardRecord(shardId, replicas, ranges, null, false, null);
+        return new ShardRecord(shardId, replicas, ranges, null, false, List.of(), 0);
     }
 
     public static ShardRecord createSpare(int shardId, ReplicaSet replicas) {
-        return new ShardRecord(shardId, replicas, List.of(), null, true, null);
+        return new ShardRecord(shardId, replicas, List.of(), null, true, List.of(), 0);
     }
 
     public boolean isDirectory() {
@@ -35,17 +37,34 @@ public record ShardRecord(
         return !dedicated && !isDirectory();
     }
 
+    public boolean hasIsolation() {
+        return !isolations.isEmpty();
+    }
+
+    /** Returns whether the shard's partitions have expected rates, so that further ones can join them. */
+    public boolean isShared() {
+        return nodeCallsPerSecond > 0;
+    }
+
+    public long sumExpectedCallsPerSecond() {
+        return isolations.stream().mapToLong(Isolation::callsPerSecond).sum();
+    }
+
+    public @Nullable Isolation findIsolation(long partitionHash) {
+        return isolations.stream().filter(isolation -> isolation.getHash() == partitionHash).findFirst().orElse(null);
+    }
+
     public boolean isIsolatedByOperator() {
-        return isolation != null && !isolation.automatic();
+        return isolations.stream().anyMatch(isolation -> !isolation.automatic());
     }
 
     public boolean isIsolatedAutomatically() {
-        return isolation != null && isolation.automatic();
+        return hasIsolation() && !isIsolatedByOperator();
     }
 
     /** Returns whether the shard is empty, and kept for the next isolation. */
     public boolean isSpare() {
-        return dedicated && isolation == null && ranges.isEmpty();
+        return dedicated && !hasIsolation() && ranges.isEmpty();
     }
 
     public boolean hasOperation() {
@@ -58,7 +77,7 @@ public record ShardRecord(
     }
 
     public ShardRecord withReplicas(ReplicaSet newReplicas) {
-        return new ShardRecord(shardId, newReplicas, ranges, outgoingMove, dedicated, isolation);
+        return new ShardRecord(shardId, newReplicas, ranges, outgoingMove, dedicated, isolations, nodeCallsPerSecond);
     }
 
     public ShardRecord withDataNodes(List<Integer> dataNodeIds) {
@@ -72,14 +91,30 @@ public record ShardRecord(
     }
 
     public ShardRecord withRanges(List<ShardRange> newRanges) {
-        return new ShardRecord(shardId, replicas, newRanges, outgoingMove, dedicated, isolation);
+        return new ShardRecord(shardId, replicas, newRanges, outgoingMove, dedicated, isolations, nodeCallsPerSecond);
     }
 
     public ShardRecord withOutgoingMove(@Nullable ShardRange move) {
-        return new ShardRecord(shardId, replicas, ranges, move, dedicated, isolation);
+        return new ShardRecord(shardId, replicas, ranges, move, dedicated, isolations, nodeCallsPerSecond);
     }
 
-    public ShardRecord withIsolation(@Nullable Isolation newIsolation) {
-        return new ShardRecord(shardId, replicas, ranges, outgoingMove, dedicated, newIsolation);
+    public ShardRecord withIsolations(List<Isolation> newIsolations, long newNodeCallsPerSecond) {
+        return new ShardRecord(shardId, replicas, ranges, outgoingMove, dedicated, List.copyOf(newIsolations), newIsolations.isEmpty() ? 0 : newNodeCallsPerSecond);
+    }
+
+    /** Adds isolation, or replaces that of its partition. */
+    public ShardRecord withIsolation(Isolation isolation) {
+        List<Isolation> newIsolations = new ArrayList<>(isolations);
+        int index = newIsolations.indexOf(findIsolation(isolation.getHash()));
+        if (index < 0) {
+            newIsolations.add(isolation);
+        } else {
+            newIsolations.set(index, isolation);
+        }
+        return withIsolations(newIsolations, nodeCallsPerSecond);
+    }
+
+    public ShardRecord withoutIsolation(long partitionHash) {
+        return withIsolations(isolations.stream().filter(isolation -> isolation.getHash() != partitionHash).toList(), nodeCallsPerSecond);
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.tree;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.cluster.directory.ClusterState;
@@ -69,10 +70,7 @@ public sealed interface ControlMessage {
     record RemovalConfirmation(RemovalQuery query) implements ControlMessage {}
 
     /** From the shard's leader in term. Without rates, it withdraws the previous message. */
-    record HotPartitions(int shardId, long term, List<Rate> rates) implements ControlMessage {
-        /** A partition such as event:42. */
-        public record Rate(String partition, long callsPerSecond) {}
-    }
+    record HotPartitions(int shardId, long term, List<PartitionRate> rates) implements ControlMessage {}
 
     /** From a shard's leader to each of its witnesses. */
     record PositionReport(WitnessReport report) implements ControlMessage {}

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.tree;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,21 @@ public record LeaderReport(
         @Nullable ShardRange refusedMove,
         List<Integer> referencedSpareShardIds,
         Load load) {
-    /** Approximate figures. hotPartition is the busiest partition if it is hot, and hotCallsPerSecond its rate. */
-    public record Load(
-            long rowBytes, long callsPerSecond, @Nullable String hotPartition, long hotCallsPerSecond) {
-        public static final Load NONE = new Load(0, 0, null, 0);
+    /** Approximate figures. hotPartitions has the busiest first. */
+    public record Load(long rowBytes, long callsPerSecond, List<PartitionRate> hotPartitions) {
+        public static final Load NONE = new Load(0, 0, List.of());
+
+        public @Nullable String findHottestPartition() {
+            return hotPartitions.isEmpty() ? null : hotPartitions.getFirst().partition();
+        }
+
+        public long getHottestCallsPerSecond() {
+            return hotPartitions.isEmpty() ? 0 : hotPartitions.getFirst().callsPerSecond();
+        }
+
+        /** Returns 0 unless partition is hot. */
+        public long getCallsPerSecond(String partition) {
+            return hotPartitions.stream().filter(rate -> rate.partition().equals(partition)).mapToLong(PartitionRate::callsPerSecond).sum();
+        }
     }
 }

@@ -1,5 +1,10 @@
 package io.hotshard.cluster.controller;
 
+import io.hotshard.cluster.directory.ReplicaSet;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.ReplicaLayout;
@@ -34,18 +39,24 @@ final class PolicyModel {
     final Map<Integer, Long> usableDiskBytesByNodeId = new HashMap<>();
     final Map<Integer, Long> rowBytesByShardId = new HashMap<>();
     final Map<Integer, Long> addedCallsByShardId = new HashMap<>();
-    long backgroundCallsPerSecond;
+    final Map<String, Long> callRatesByPartition = new TreeMap<>();
+ long backgroundCallsPerSecond;
     ToIntBiFunction<NodeRecord, String> retransmissionPermille = (_, _) -> 0;
 
     @Nullable
     String hotPartition;
 
     boolean completesChanges = true;
+    
+    /** Whether a change completes only once its new members are live, as on real nodes. */
+    boolean awaitsNewMembers;
+
     boolean refusesMoves;
     ClusterState state;
 
     final ClusterView view = new ClusterView(ControlOptions.createDefault(NODE_MEMORY_BYTES));
     private final List<Policy> policies;
+ private final Map<Integer, ReplicaSet> completedReplicasByShardId = new HashMap<>();
     private RangeMap ranges;
     private long nowMs;
 
@@ -53,6 +64,7 @@ final class PolicyModel {
         state = Placement.createInitialState(nodes, shardCount, ReplicaLayout.createScattered(nodes, 3));
         ranges = state.getDirectory().getRangeMap();
         policies = Controller.createPolicies(state);
+ state.getShards().forEach(shard -> completedReplicasByShardId.put(shard.shardId(), shard.replicas()));
     }
 
     static PolicyModel createCluster(int nodeCount, int shardCount) {
@@ -64,8 +76,11 @@ final class PolicyModel {
     }
 
     static NodeRecord createNode(int nodeId, boolean reserved) {
-        return new NodeRecord(
-                nodeId, "m" + nodeId + ":1", "", "m" + nodeId, "z" + nodeId, reserved, NodeRecord.State.ACTIVE);
+        return createNode(nodeId, "z" + nodeId, reserved);
+    }
+
+    static NodeRecord createNode(int nodeId, String zone, boolean reserved) {
+        return new NodeRecord(nodeId, "m" + nodeId + ":1", "", "m" + nodeId, zone, reserved, NodeRecord.State.ACTIVE);
     }
 
     void applyCommand(Command command) {
@@ -133,6 +148,18 @@ final class PolicyModel {
                         .toList());
     }
 
+    /** Returns the version of the last change that shard has completed. */
+    private long completeChange(ShardRecord shard) {
+        ReplicaSet completed = completedReplicasByShardId.computeIfAbsent(shard.shardId(), _ -> shard.replicas());
+        if (awaitsNewMembers
+                && Stream.concat(shard.getDataNodeIds().stream(), shard.replicas().arbiterNodeIds().stream())
+                        .anyMatch(nodeId -> deadNodeIds.contains(nodeId) && !completed.dataNodeIds().contains(nodeId) && !completed.arbiterNodeIds().contains(nodeId))) {
+            return completed.version();
+        }
+        completedReplicasByShardId.put(shard.shardId(), shard.replicas());
+        return shard.replicas().version();
+    }
+
     private Optional<LeaderReport> createLeaderReport(ShardRecord shard, int nodeId) {
         List<Integer> liveNodeIds = shard.getDataNodeIds().stream()
                 .filter(id -> !deadNodeIds.contains(id))
@@ -140,16 +167,19 @@ final class PolicyModel {
         if (liveNodeIds.size() <= shard.getDataNodeIds().size() / 2 || liveNodeIds.getFirst() != nodeId) {
             return Optional.empty();
         }
-        boolean hot =
-                hotPartition != null && ranges.findShardId(Isolation.hashPartition(hotPartition)) == shard.shardId();
-        long hotCallsPerSecond = hot ? 50_000 : 0;
+        List<PartitionRate> hotPartitions = Stream.concat(
+                        Stream.ofNullable(hotPartition).map(partition -> new PartitionRate(partition, 50_000)),
+                        callRatesByPartition.entrySet().stream().map(entry -> new PartitionRate(entry.getKey(), entry.getValue())))
+                .filter(rate -> ranges.findShardId(Isolation.hashPartition(rate.partition())) == shard.shardId())
+                .sorted(Comparator.comparingLong(PartitionRate::callsPerSecond).reversed())
+                .toList();
+        long hotCallsPerSecond = hotPartitions.stream().mapToLong(PartitionRate::callsPerSecond).sum();
         Load load = new Load(
                 rowBytesByShardId.getOrDefault(shard.shardId(), 0L),
                 hotCallsPerSecond
                         + addedCallsByShardId.getOrDefault(shard.shardId(), 0L)
                         + (shard.isGeneral() ? backgroundCallsPerSecond : 0),
-                hot ? hotPartition : null,
-                hotCallsPerSecond);
+                hotPartitions);
         List<Integer> liveMemberIds = shard.replicas().listMemberNodeIds().stream()
                 .filter(id -> !deadNodeIds.contains(id))
                 .toList();
@@ -157,7 +187,7 @@ final class PolicyModel {
                 shard.shardId(),
                 nodeId,
                 1,
-                completesChanges ? shard.replicas().version() : 0,
+                completesChanges ? completeChange(shard) : 0,
                 liveMemberIds,
                 liveMemberIds,
                 liveNodeIds.size() == shard.getDataNodeIds().size()

@@ -180,7 +180,6 @@ final class ZonePolicyTest {
     }
 
     private static NodeRecord createNode(int nodeId, char zone, boolean reserved) {
-        return new NodeRecord(
-                nodeId, "m" + nodeId + ":1", "", "m" + nodeId, String.valueOf(zone), reserved, NodeRecord.State.ACTIVE);
+        return PolicyModel.createNode(nodeId, String.valueOf(zone), reserved);
     }
 }

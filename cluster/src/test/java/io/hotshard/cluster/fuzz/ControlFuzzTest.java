@@ -1,5 +1,6 @@
 package io.hotshard.cluster.fuzz;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import static io.hotshard.cluster.fuzz.Fuzzer.STOPPED_CLOCK;
 import static io.hotshard.cluster.fuzz.Fuzzer.fuzzDecoder;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -72,7 +73,7 @@ final class ControlFuzzTest {
                 shard.ranges(),
                 new ShardRange(5, 7, 0),
                 List.of(2),
-                new LeaderReport.Load(1, 2, "event:42", 3));
+                new LeaderReport.Load(1, 2, List.of(new PartitionRate("event:42", 3))));
         var query = new ControlMessage.RemovalQuery(1, new CommitPoint(new Timeline(2, 3), 4));
         return List.of(
                 new ControlMessage.Poll(true, 1, 2, 3),
@@ -115,7 +116,7 @@ final class ControlFuzzTest {
                 new Command.AddNode(createNode(NODE_COUNT)),
                 new Command.RemoveNode(1),
                 new Command.Isolate("event:42"),
-                new Command.EndIsolation("event:42"),
+                new Command.IsolatePartitions(List.of(new PartitionRate("event:42", 1_000)), 0, false, false), new Command.EndIsolation("event:42"),
                 new Command.PutSetting("name", VALUE, 1));
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.schema.SchemaLineage;
@@ -93,14 +94,8 @@ public final class AdminClient {
 
     /** Locates a partition such as event:42. */
     public Location locatePartition(String partition) throws IOException {
-        long hash = Isolation.hashPartition(partition);
         Surveyor.Survey survey = surveyor.surveyNodes();
-        List<String> kinds = survey.reports().values().iterator().next().partitionKinds();
-        String kind = partition.substring(0, partition.indexOf(':'));
-        if (!kinds.contains(kind)) {
-            throw new IllegalArgumentException("partition kind '" + kind + "' is not one of " + kinds);
-        }
-        ShardRecord shard = survey.state().getOwner(hash);
+ ShardRecord shard = survey.state().getOwner(hashKnownPartition(survey, partition));
         Integer leaderNodeId = new ShardAssessment(shard, survey.reports())
                 .findLeader()
                 .map(ShardStatus::nodeId)
@@ -142,6 +137,40 @@ public final class AdminClient {
             throws IOException {
         long version = submitCommand(command);
         return waitForState(state -> state.getVersion() >= version && isDone.test(state), timeout);
+    }
+
+    /**
+     * Submits command, and returns once its partitions have moved to their shards, or at once after a dry run. Throws
+     * IOException with the reason if the nodes cannot carry them, or if a partition has not arrived.
+     */
+    public ClusterState isolatePartitions(Command.IsolatePartitions command, Duration timeout) throws IOException {
+        List<String> partitions = command.partitions().stream().map(PartitionRate::partition).toList();
+        requireKnownKinds(partitions);
+        if (command.dryRun()) {
+            return runCommand(command, _ -> true, timeout);
+        }
+        ClusterState state = runCommand(command, next -> partitions.stream().map(Isolation::hashPartition).allMatch(next::isPartitionPlaced), timeout);
+        List<String> missingPartitions = partitions.stream().filter(partition -> !state.getOwner(Isolation.hashPartition(partition)).dedicated()).toList();
+        if (!missingPartitions.isEmpty()) {
+            throw new IOException("the isolation of " + missingPartitions + " was refused by a full node, or cancelled by a node failure or by another command; see 'hotshard status', and repeat it");
+        }
+        return state;
+    }
+
+    /** Refuses a misspelled kind, for which an empty shard would otherwise be created. */
+    public void requireKnownKinds(List<String> partitions) throws IOException {
+        Surveyor.Survey survey = surveyor.surveyResponsiveNodes();
+        partitions.forEach(partition -> hashKnownPartition(survey, partition));
+    }
+
+    private static long hashKnownPartition(Surveyor.Survey survey, String partition) {
+        long hash = Isolation.hashPartition(partition);
+        List<String> kinds = survey.reports().values().iterator().next().partitionKinds();
+        String kind = partition.substring(0, partition.indexOf(':'));
+        if (!kinds.contains(kind)) {
+            throw new IllegalArgumentException("partition kind '" + kind + "' is not one of " + kinds);
+        }
+        return hash;
     }
 
     /** Returns the first cluster state that meets condition. */

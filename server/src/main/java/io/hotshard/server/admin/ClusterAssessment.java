@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.cluster.controller.SaleLoads;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.AvoidedZone;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Combines the reports of a cluster's nodes. */
 final class ClusterAssessment {
-    private static final int MAX_HOT_PARTITIONS = 10;
+    private static final int MAX_HOT_PARTITIONS = 256;
 
     private final ClusterState state;
     private final Map<Integer, NodeStatus> reportsByNodeId;
@@ -169,10 +170,12 @@ final class ClusterAssessment {
     }
 
     private List<IsolationSummary> listIsolations() {
+        SaleLoads loads = new SaleLoads(state);
         return state.getShards().stream()
-                .flatMap(shard -> Stream.ofNullable(shard.isolation())
-                        .map(isolation ->
-                                new IsolationSummary(isolation.partition(), shard.shardId(), isolation.automatic())))
+                .flatMap(shard -> shard.isolations().stream()
+                        .map(isolation -> new IsolationSummary(isolation.partition(), shard.shardId(), isolation.automatic(),
+                                shard.isShared() ? isolation.callsPerSecond() : null,
+                                shard.isShared() ? Math.round(100 * loads.computePeakLoad(shard)) : null)))
                 .toList();
     }
 
@@ -203,7 +206,7 @@ final class ClusterAssessment {
             if (shard.outgoingMove() != null) {
                 operations.add("moving a range from " + name + " to shard "
                         + shard.outgoingMove().shardId());
-            } else if (shard.dedicated() && shard.isolation() == null && !shard.isSpare()) {
+            } else if (shard.dedicated() && !shard.hasIsolation() && !shard.isSpare()) {
                 operations.add("waiting for a shard with space for the partition of " + name);
             }
         }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards indexed by shard ID; empty if no node is reachable
  * @param directory the shard that stores the placement; null if no node is reachable
  * @param historyConflicts the shards that have a leader, but need a recovery
- * @param isolations the partitions that have a shard of their own
+ * @param isolations the partitions that have a dedicated shard
  * @param operations the deploy and the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
  * @param quarantines describes each function that is refused because it blocked a node
@@ -184,8 +184,13 @@ public record ClusterStatus(
     /** shardId has lost committed history on which dependentShardIds depend, or that a witness has recorded. */
     public record HistoryConflict(int shardId, List<Integer> dependentShardIds) {}
 
-    /** An isolated partition. automatic tells whether the controller, and not an operator, isolated it. */
-    public record IsolationSummary(String partition, int shardId, boolean automatic) {}
+    /**
+     * An isolated partition. The figures are null unless its shard is shared.
+     *
+     * @param automatic whether the controller, and not an operator, isolated it
+     * @param peakLoadPercent the expected load of the shard's busiest node after the loss of any zone
+     */
+    public record IsolationSummary(String partition, int shardId, boolean automatic, @Nullable Long expectedCallsPerSecond, @Nullable Long peakLoadPercent) {}
 
     /** One replica. caughtUp and lagEntries are the leader's view; lagEntries is null without one. */
     public record ReplicaSummary(

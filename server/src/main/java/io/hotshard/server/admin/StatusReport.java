@@ -61,11 +61,11 @@ public final class StatusReport {
             lines.add("");
             lines.add("ISOLATED PARTITIONS");
             status.isolations()
-                    .forEach(isolation -> lines.add("%-30s shard %d%s"
+                    .forEach(isolation -> lines.add("%-30s shard %d%s%s"
                             .formatted(
                                     isolation.partition(),
                                     isolation.shardId(),
-                                    isolation.automatic() ? " (automatic)" : "")));
+                                    isolation.automatic() ? " (automatic)" : "", formatExpectedLoad(isolation))));
         }
         return String.join("\n", lines);
     }
@@ -84,6 +84,12 @@ public final class StatusReport {
             case DEGRADED, UNAVAILABLE ->
                 "The cluster is NOT healthy: " + status.verdict().summary() + ".";
         };
+    }
+
+    private static String formatExpectedLoad(ClusterStatus.IsolationSummary isolation) {
+        return isolation.expectedCallsPerSecond() == null
+                ? ""
+                : ", expects " + formatCount(isolation.expectedCallsPerSecond()) + " calls/s, peak node load " + isolation.peakLoadPercent() + "%";
     }
 
     private static String formatHotPartition(HotPartitionSummary hot) {

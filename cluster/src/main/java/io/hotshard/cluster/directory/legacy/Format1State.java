@@ -10,7 +10,7 @@ import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link StateDelta} as the releases through b781a51f stored it, without arbiters. */
+/** A {@link StateDelta} as the releases through b781a51f stored it, without arbiters and shared shards. */
 public record Format1State(
         long baseVersion, long version, List<NodeRecord> nodes, List<Shard> shards, List<SettingRecord> settings) {
 
@@ -21,12 +21,16 @@ public record Format1State(
             List<ShardRange> ranges,
             @Nullable ShardRange outgoingMove,
             boolean dedicated,
-            @Nullable Isolation isolation) {
+            @Nullable IsolatedPartition isolation) {
 
         public ShardRecord toRecord() {
-            return new ShardRecord(shardId, replicas.toReplicaSet(), ranges, outgoingMove, dedicated, isolation);
+            List<Isolation> isolations = isolation == null ? List.of() : List.of(new Isolation(isolation.partition(), isolation.automatic()));
+            return new ShardRecord(shardId, replicas.toReplicaSet(), ranges, outgoingMove, dedicated, isolations, 0);
         }
     }
+
+    /** The only partition of a dedicated shard. */
+    public record IsolatedPartition(String partition, boolean automatic) {}
 
     /** Every voter has the data. */
     public record Replicas(

@@ -1,0 +1,109 @@
+package io.hotshard.testkit;
+
+import java.util.List;
+import java.util.Map;
+import java.util.EnumMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.hotshard.cluster.directory.ShardRecord;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+/** Sells {@link TourDates} in a {@link ScaleScenario}, cuts the power of the hottest date's zone, and restores it. */
+final class TourTest {
+    private static final long SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 39);
+    private static final TourDates DATES = new TourDates(Integer.getInteger("simulation.loadPercent", 1) / 100.0);
+    private static final int MAX_ISOLATION_MS = 10_000;
+    private static final int MAX_GAP_MS = 1_500;
+    private static final int MAX_LATENCY_MS = 500;
+
+    enum Step {
+        SALE_STARTS(1),
+        ZONE_LOST(2),
+        ZONE_STAYS_LOST(1),
+        ZONE_RETURNS(2);
+
+        final int secondCount;
+
+        Step(int secondCount) {
+            this.secondCount = secondCount;
+        }
+    }
+
+    private static final Map<Step, ScaleReport> REPORTS = new EnumMap<>(Step.class);
+    private static final Map<Step, PaidOrderGaps.Maximums> GAPS = new EnumMap<>(Step.class);
+    private static final Map<Step, List<Integer>> LEADER_NODE_IDS = new EnumMap<>(Step.class);
+
+    @AutoClose
+    private static final ScaleScenario SCENARIO = new ScaleScenario(SEED, NODE_COUNT, true, DATES);
+
+    @BeforeAll
+    static void runSteps() {
+        System.out.printf("Isolated %d dates in %d ms, on %d nodes%n", TourDates.ANNOUNCED_COUNT, SCENARIO.isolationMs, SCENARIO.control.getState().collectNodeIds(ShardRecord::isShared).size());
+        System.out.printf("%-21s%s | gap: date wallet shard | leaders%n", NODE_COUNT + " nodes, 3 zones", ScaleReport.HEADER);
+        List<SimulatedNode> lostNodes = SCENARIO.listNodesInLeaderZone();
+        for (Step step : Step.values()) {
+            if (step == Step.ZONE_LOST) {
+                lostNodes.forEach(node -> node.crashProcess(true));
+            } else if (step == Step.ZONE_RETURNS) {
+                lostNodes.forEach(SimulatedNode::startProcess);
+            }
+            REPORTS.put(step, SCENARIO.runLoad(1, step.secondCount));
+            GAPS.put(step, SCENARIO.gaps.takeMaximums());
+            LEADER_NODE_IDS.put(step, listLeaderNodeIds());
+            System.out.printf("%-21s%s | %9d %12d | %s%n", step, REPORTS.get(step).formatRow(), GAPS.get(step).eventGapMs(), GAPS.get(step).walletShardGapMs(), LEADER_NODE_IDS.get(step));
+        }
+        printDateGaps();
+    }
+
+    @Test
+    void isolatesAllDatesWithinSeconds() {
+        assertTrue(SCENARIO.isolationMs <= MAX_ISOLATION_MS, "isolationMs=" + SCENARIO.isolationMs);
+    }
+
+    @Test
+    void appliesEveryOrderOnce() {
+        SCENARIO.auditOrders();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsSellingEveryDateToTheFansOfEveryShard(Step step) {
+        PaidOrderGaps.Maximums gaps = GAPS.get(step);
+        assertEquals(TourDates.COUNT, gaps.gapsMsByEventId().size(), gaps::toString);
+        assertTrue(Math.max(gaps.eventGapMs(), gaps.walletShardGapMs()) <= MAX_GAP_MS, gaps::toString);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ZONE_STAYS_LOST", "ZONE_RETURNS"})
+    void answersAllCallsPromptly(Step step) {
+        REPORTS.get(step).assertPromptAnswers(MAX_LATENCY_MS);
+    }
+
+    @Test
+    void leadsOneSharedShardOnEachSurvivor() {
+        List<Integer> nodeIds = LEADER_NODE_IDS.get(Step.ZONE_STAYS_LOST);
+        assertEquals(nodeIds.stream().distinct().toList(), nodeIds);
+    }
+
+    private static List<Integer> listLeaderNodeIds() {
+        return SCENARIO.control.getState().getDataShards().stream()
+                .filter(ShardRecord::isShared)
+                .flatMap(shard -> Stream.ofNullable(SCENARIO.control.cluster.getShard(shard.shardId()).findLeader()))
+                .map(leader -> leader.getNode().getNodeId())
+                .toList();
+    }
+
+    private static void printDateGaps() {
+        System.out.printf("date shard | longest gap in ms: %s%n", List.of(Step.values()));
+        for (int dateIndex = 0; dateIndex < TourDates.COUNT; dateIndex++) {
+            long eventId = -dateIndex;
+            System.out.printf("%4d %5d | %s%n", dateIndex, ScaleScenario.getOwner(SCENARIO.control.getState(), eventId).shardId(),
+                    GAPS.values().stream().map(gaps -> gaps.gapsMsByEventId().get(eventId)).toList());
+        }
+    }
+}
