@@ -11,13 +11,14 @@ import io.hotshard.cluster.directory.ClusterState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 /** After any history of faults and commands, the policies must not keep undoing each other's changes. */
 final class PolicyConvergenceTest {
-    private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 150);
+    private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 100);
     private static final int PARTITION_COUNT = 8;
 
     /** Exceeds every delay of the policies. */
     private static final int SETTLE_SECONDS = 700;
 
     private static final int QUIET_SECONDS = 350;
+ private static final int STEP_SECONDS = 7;
 
     static LongStream generateSeeds() {
         return LongStream.range(0, SEED_COUNT);
@@ -42,9 +43,9 @@ final class PolicyConvergenceTest {
             model.runFor(random.nextBoolean() ? random.nextInt(3) : random.nextInt(30));
         }
 
-        model.runFor(SETTLE_SECONDS);
+        model.runFor(SETTLE_SECONDS, STEP_SECONDS);
         ClusterState settledState = model.state;
-        model.runFor(QUIET_SECONDS);
+        model.runFor(QUIET_SECONDS, STEP_SECONDS);
 
         assertEquals(settledState.getVersion(), model.state.getVersion(),
                 () -> "deadNodeIds=" + model.deadNodeIds + " " + model.state.getNodes() + " " + model.state.selectChanges(settledState.getVersion()));

@@ -94,8 +94,12 @@ final class PolicyModel {
     }
 
     void runFor(int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            nowMs += 1000;
+        runFor(seconds, 1);
+    }
+
+    void runFor(int seconds, int stepSeconds) {
+        for (int second = 0; second < seconds; second += stepSeconds) {
+            nowMs += 1000L * stepSeconds;
             state.getShards().stream()
                     .map(ShardRecord::outgoingMove)
                     .filter(Objects::nonNull)
