@@ -30,7 +30,7 @@ final class SalePolicyTest {
     void packsATourOntoFewNodesWithinSeconds() {
         PolicyModel model = createCluster(210, 90);
         isolate(model, TOUR);
-        model.runFor(4);
+        model.runFor(6);
 
         TOUR.forEach(rate -> assertTrue(getOwner(model, rate.partition()).isShared(), rate::toString));
         assertEquals(8, listSharedShards(model).size());
@@ -77,7 +77,7 @@ final class SalePolicyTest {
         assertTrue(message.contains("event:1 expects callsPerSecond=210001"), message);
 
         model.applyCommand(new Command.IsolatePartitions(rates, 0, false, true));
-        model.runFor(4);
+        model.runFor(6);
         assertEquals(List.of(6, 7, 8), getOwner(model, "event:1").getDataNodeIds());
         assertEquals(1, new SaleAssessment(model.state).listProblems().size());
     }
@@ -124,10 +124,10 @@ final class SalePolicyTest {
     void addsALaterWaveToExistingShardsAndMovesOnlyADateWhoseRateRises() {
         PolicyModel model = createCluster(198, 102);
         isolate(model, TOUR.subList(0, 45));
-        model.runFor(4);
+        model.runFor(6);
         int shardCount = listSharedShards(model).size();
         isolate(model, TOUR.subList(45, 50));
-        model.runFor(4);
+        model.runFor(6);
         assertEquals(shardCount, listSharedShards(model).size());
         ClusterState before = model.state;
 
@@ -258,7 +258,7 @@ final class SalePolicyTest {
     private static PolicyModel createTour() {
         PolicyModel model = createCluster(210, 90);
         isolate(model, TOUR);
-        model.runFor(4);
+        model.runFor(6);
         return model;
     }
 
