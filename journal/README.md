@@ -51,6 +51,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Keeping compacted log for the change feed](design/log-retention.md)
 - [The log's files](design/log.md)
 - [A least interval between an ordinary node's wake-ups](design/loop-interval.md)
+- [Many sales at once](design/many-sales.md)
 - [One memory budget](design/memory-budget.md)
 - [The module layout, and concurrent test stages](design/modules-and-ci.md)
 - [What operators see during a sale](design/monitoring.md)
@@ -327,6 +328,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Replication
 
 - [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
+- [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)

@@ -5,7 +5,6 @@
 /** @typedef {{name: string, health: Health, repliesPerSecond: number | null, details: string[], address?: string}} Cell */
 import { createElement, formatCompact, formatCount, formatQuantity, formatTime, getElement, sumBy } from "./dom.js";
 
-const MAX_HOT_PARTITIONS = 5;
 const MAX_LARGE_CELLS = 12;
 const MAX_MEDIUM_CELLS = 150;
 const NO_VALUE = "–";
@@ -155,7 +154,7 @@ function renderFunctions({ traffic }) {
 
 /** @param {Snapshot} snapshot */
 function renderHotPartitions({ hotPartitions, shards }) {
-  const rows = hotPartitions.slice(0, MAX_HOT_PARTITIONS).map(createHotPartitionRow);
+  const rows = hotPartitions.map(createHotPartitionRow);
   renderRows(
     "hot-partitions",
     rows,

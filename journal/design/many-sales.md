@@ -1,0 +1,57 @@
+# Many sales at once
+
+## Problem
+A tour has 50 dates, with 640,000 purchase attempts/s in all and 120,000 on the hottest, or 1.09 M calls/s with their refunds. `isolate` gave each
+partition a shard, three reserved nodes and 17 relays, one command at a time. That is 150 nodes for replicas alone, of 300. Nothing said whether the nodes
+could carry a sale, or what a zone's loss would put on one survivor.
+
+## Dates share shards
+Only the chosen option was built. The packets are estimates: 590 clients and wallet shards, a cycle of 12 ms, and one round trip for each peer
+that has anything for a hot shard in a cycle.
+
+| Option | Hot shards | Packets/s at the relays, unless they merge shards | Verdict |
+|---|---|---|---|
+| A shard for each date, with several leaders on a node | 50 | About 2 M | A small date has about one call for each peer and cycle, so nothing is batched. Leaders on one node share a thread anyway, and each has its own log, fsyncs and links. |
+| **Several dates on one shard** | 8 | About 0.8 M | Each leader is the configuration that was [measured](../measurements/headroom-on-real-servers.md), and a shard already queues its partitions fairly. |
+
+The price is that a failover pauses up to 16 dates at once, and that a date which exceeds its rate delays its neighbors until it moves.
+
+`SalePlanner` takes the fewest groups that stay within two thirds of a leader's capacity, and gives each date, the busiest first, to the least loaded group. Two thirds of the default
+of 210,000 calls/s is the 80,000 attempts/s at which a leader used 1.07 cores; such a machine stalls from about 1.1.
+
+## Room for a zone's loss
+| Option | Verdict |
+|---|---|
+| Name each shard's successor, and plan for it | Not built. The follower that a commit does not need lags, so the logs decide an election, and not the order of the replicas. |
+| Rebalance after the loss | Not built. The controller needs 3 s to miss a node, and may itself have been lost. |
+| **Every follower has room for all that it follows from one zone** | No action is needed. A node follows two shards if their leaders are in different zones. |
+
+The tour takes 19 nodes. If that packing overloads a node, shards of 4/9 are tried: three nodes then carry three leaders, 1.33 times one node's capacity instead of 1.
+
+Shared shards are not rebuilt during an outage, unlike a single isolated one. Their copies would take nodes from the relays, which have just lost a third. Arbiters take the lost votes.
+A lost leader's replacement becomes the preferred leader, since the follower that took over has no room for a second failure.
+
+## Relays
+The sales of one group have the same relays, so that a wallet shard or a client has one relay for all of them.
+
+**What failed.** Groups of equal size, with the shards dealt in turn, put 126% on a relay with 84 reserved nodes, and 154% for 45 of the dates with 90: eight shards do not
+divide among five groups. Groups now follow the loads, and the check passes from 87 nodes on.
+
+| Reserved nodes | Groups | Computed load of the busiest relay after a zone's loss |
+|---|---|---|
+| 51 | 2 | 222% |
+| 69 | 3 | 133% |
+| 78 | 4 | 120% |
+| 87 | 5 | At most 100% |
+
+These figures rest on one observation: eight relays were near their limit for one leader with 320 clients. The controller does not know the number of clients, and the check is
+pessimistic with fewer, or where relays merge the packets of several shards.
+
+## Wrong forecasts
+An unannounced date joins a shared shard with room. That needs no new shard and changes no relay. `SaleBalancer` stores a measured rate that exceeds the expected one,
+and decides on stored rates only. They never fall, so its moves cannot oscillate with the load. A backlog that drains for over 2 s raises a rate too; repeating `isolate` resets it.
+
+## Limits
+- A source shard moves one range at a time, so a cluster with few general shards takes longer.
+- A backup does not store the rates. `restore` gives each partition its own shard, and `isolate` packs them again.
+- All nodes are assumed to have the same capacity, and all functions the same cost.
