@@ -1,21 +1,25 @@
 package io.hotshard.cli;
 
-import io.hotshard.cluster.directory.PartitionRate;
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.controller.SaleAssessment;
 import io.hotshard.cluster.controller.Command.EndIsolation;
 import io.hotshard.cluster.controller.Command.Isolate;
+import io.hotshard.cluster.controller.Command.IsolatePartitions;
+import io.hotshard.cluster.controller.SaleAssessment;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.server.admin.AdminClient;
 import java.io.IOException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import io.hotshard.cluster.controller.Command.IsolatePartitions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,13 +28,24 @@ import picocli.CommandLine.Parameters;
 @Command(name = "isolate", description = "Moves partitions to dedicated shards, and returns when they have arrived.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class IsolateCommand extends ClusterCommand {
- private static final Pattern PARTITION_RATE = Pattern.compile("([^=]+)=([0-9]{1,18})");
+    private static final Pattern PARTITION_RATE = Pattern.compile("([^=]+)=([0-9]{1,18})");
 
-    @Parameters(paramLabel = "PARTITION[=RATE]", arity = "1..*", description = "A partition such as event:42, which gets its own shard. With their expected peak"
- + " calls/s, as in event:42=20000, partitions share shards and nodes. @FILE reads the list from a file.")
-    private List<String> arguments;
+    @Parameters(
+            paramLabel = "PARTITION[=RATE]",
+            description = "A partition such as event:42, which gets its own shard. With their expected peak"
+                    + " calls/s, as in event:42=20000, partitions share shards and nodes. ")
+    private List<String> arguments = new ArrayList<>();
 
-    @Option(names = "--node-capacity", paramLabel = "RATE", description = "The calls/s that one node can serve as a leader. Default: the last value, or 210000.")
+    @Option(
+            names = "--file",
+            paramLabel = "PATH",
+            description = "Reads further PARTITION[=RATE] arguments, one in each line.")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--node-capacity",
+            paramLabel = "RATE",
+            description = "The calls/s that one node can serve as a leader. Default: the last value, or 210000.")
     private long nodeCallsPerSecond;
 
     @Option(names = "--dry-run", description = "Only checks whether the nodes can carry the rates.")
@@ -47,16 +62,31 @@ final class IsolateCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+        if (file != null) {
+            Files.readAllLines(file).stream()
+                    .map(String::strip)
+                    .filter(line -> !line.isEmpty())
+                    .forEach(arguments::add);
+        }
+        if (arguments.isEmpty()) {
+            throw new IllegalArgumentException("name at least one partition, such as event:42");
+        }
         boolean hasRates = arguments.stream().anyMatch(argument -> argument.contains("="));
         if ((undo || !hasRates) && (dryRun || force || nodeCallsPerSecond != 0)) {
-            throw new IllegalArgumentException("--dry-run, --force and --node-capacity need PARTITION=RATE, and exclude --undo");
+            throw new IllegalArgumentException(
+                    "--dry-run, --force and --node-capacity need PARTITION=RATE, and exclude --undo");
         }
         AdminClient admin = new AdminClient(readClusterFile());
         if (hasRates && !undo) {
-            isolateWithRates(admin, arguments.stream().map(IsolateCommand::parseRate).toList());
+            isolateWithRates(
+                    admin, arguments.stream().map(IsolateCommand::parseRate).toList());
         } else {
             // The list that has announced a sale can also end it.
-            movePartitions(admin, arguments.stream().map(argument -> argument.split("=", 2)[0]).toList());
+            movePartitions(
+                    admin,
+                    arguments.stream()
+                            .map(argument -> argument.split("=", 2)[0])
+                            .toList());
         }
         return SUCCESS;
     }
@@ -64,13 +94,15 @@ final class IsolateCommand extends ClusterCommand {
     private static PartitionRate parseRate(String argument) {
         Matcher matcher = PARTITION_RATE.matcher(argument);
         if (!matcher.matches()) {
-            throw new IllegalArgumentException("'" + argument + "' is not PARTITION=RATE, such as event:42=20000; give all partitions a rate, or none");
+            throw new IllegalArgumentException("'" + argument
+                    + "' is not PARTITION=RATE, such as event:42=20000; give all partitions a rate, or none");
         }
         return new PartitionRate(matcher.group(1), Long.parseLong(matcher.group(2)));
     }
 
     private void isolateWithRates(AdminClient admin, List<PartitionRate> rates) throws IOException {
-        ClusterState state = admin.isolatePartitions(new IsolatePartitions(rates, nodeCallsPerSecond, dryRun, force && !dryRun), waiting.getTimeout());
+        ClusterState state = admin.isolatePartitions(
+                new IsolatePartitions(rates, nodeCallsPerSecond, dryRun, force && !dryRun), waiting.getTimeout());
         if (dryRun) {
             getOutput().println("The nodes can carry the sale, also after a failure. Nothing was changed.");
             return;
@@ -81,7 +113,8 @@ final class IsolateCommand extends ClusterCommand {
 
     private void movePartitions(AdminClient admin, List<String> partitions) throws IOException {
         admin.requireKnownKinds(partitions);
-        List<Long> earlierMoveIds = streamRefusals(admin).map(MoveRefusal::moveId).toList();
+        List<Long> earlierMoveIds =
+                streamRefusals(admin).map(MoveRefusal::moveId).toList();
         long version = 0;
         for (String partition : partitions) {
             version = admin.submitCommand(undo ? new EndIsolation(partition) : new Isolate(partition));
@@ -91,11 +124,16 @@ final class IsolateCommand extends ClusterCommand {
         }
     }
 
-    private void waitForMove(AdminClient admin, String partition, long version, List<Long> earlierMoveIds) throws IOException {
+    private void waitForMove(AdminClient admin, String partition, long version, List<Long> earlierMoveIds)
+            throws IOException {
         long hash = Isolation.hashPartition(partition);
         ClusterState finalState = admin.waitForState(
-                state -> state.getVersion() >= version && (state.isPartitionPlaced(hash)
-                        || (undo && state.getOwner(hash).outgoingMove() == null && findNewRefusal(admin, hash, earlierMoveIds).isPresent())),
+                state -> state.getVersion() >= version
+                        && (state.isPartitionPlaced(hash)
+                                || (undo
+                                        && state.getOwner(hash).outgoingMove() == null
+                                        && findNewRefusal(admin, hash, earlierMoveIds)
+                                                .isPresent())),
                 waiting.getTimeout());
         ShardRecord shard = finalState.getOwner(hash);
         if (shard.dedicated() == undo) {
@@ -109,12 +147,16 @@ final class IsolateCommand extends ClusterCommand {
 
     private void printOwner(ClusterState state, String partition) {
         ShardRecord shard = state.getOwner(Isolation.hashPartition(partition));
-        getOutput().printf("%s is %s shard %d, with replicas on nodes %s.%n", partition, undo ? "on" : "isolated on", shard.shardId(), shard.getDataNodeIds());
+        getOutput()
+                .printf(
+                        "%s is %s shard %d, with replicas on nodes %s.%n",
+                        partition, undo ? "on" : "isolated on", shard.shardId(), shard.getDataNodeIds());
     }
 
     /** Returns the reason for which a move of hash, other than those of earlierMoveIds, was refused. */
     private static Optional<String> findNewRefusal(AdminClient admin, long hash, List<Long> earlierMoveIds) {
-        return streamRefusals(admin).filter(refusal -> refusal.range().containsHash(hash) && !earlierMoveIds.contains(refusal.moveId()))
+        return streamRefusals(admin)
+                .filter(refusal -> refusal.range().containsHash(hash) && !earlierMoveIds.contains(refusal.moveId()))
                 .map(MoveRefusal::reason)
                 .findFirst();
     }

@@ -1,6 +1,5 @@
 package io.hotshard.protocol;
 
-import java.util.stream.Stream;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Maps partition hashes to shards, and shards to nodes. Node and shard IDs are list indexes. Immutable. */
 public final class Directory {
@@ -156,7 +156,7 @@ public final class Directory {
         writeIds(writer, relayCandidates.spareNodeIds());
         writeIds(writer, relayCandidates.generalNodeIds());
         writeIds(writer, relayCandidates.saleShardIds());
- relayCandidates.saleRelayNodeIds().forEach(nodeIds -> writeIds(writer, nodeIds));
+        relayCandidates.saleRelayNodeIds().forEach(nodeIds -> writeIds(writer, nodeIds));
         writer.writeVarLong(relayCandidates.activeNodeCount());
         zones.encode(writer);
         return writer.toByteArray();
@@ -177,9 +177,15 @@ public final class Directory {
         }
         List<Integer> spareNodeIds = readNodeIds(reader, addresses.size());
         List<Integer> generalNodeIds = readNodeIds(reader, addresses.size());
-        List<Integer> saleShardIds = readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size()));
-        RelayCandidates candidates = new RelayCandidates(spareNodeIds, generalNodeIds, saleShardIds,
-                Stream.generate(() -> readNodeIds(reader, addresses.size())).limit(saleShardIds.size()).toList(),
+        List<Integer> saleShardIds =
+                readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size()));
+        RelayCandidates candidates = new RelayCandidates(
+                spareNodeIds,
+                generalNodeIds,
+                saleShardIds,
+                Stream.generate(() -> readNodeIds(reader, addresses.size()))
+                        .limit(saleShardIds.size())
+                        .toList(),
                 requireBelow("activeNodeCount", reader.readVarInt(), addresses.size() + 1));
         return new Directory(
                 version, addresses, shards, new RangeMap(ranges), candidates, readZones(reader, addresses.size()));

@@ -1,7 +1,7 @@
 package io.hotshard.protocol;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -11,11 +11,15 @@ import java.util.List;
  *     by which to decline, so a uniformly busy cluster would saturate them.
  * @param generalNodeIds the nodes that are not reserved
  * @param saleShardIds the shards that an operator has isolated, or if there are none, those isolated automatically
-  * @param saleRelayNodeIds for each of saleShardIds, its part of spareNodeIds
+ * @param saleRelayNodeIds for each of saleShardIds, its part of spareNodeIds
  * @param activeNodeCount includes the reserved nodes that hold rows, so that an isolation changes no shard's relay count
  */
 public record RelayCandidates(
-        List<Integer> spareNodeIds, List<Integer> generalNodeIds, List<Integer> saleShardIds, List<List<Integer>> saleRelayNodeIds, int activeNodeCount) {
+        List<Integer> spareNodeIds,
+        List<Integer> generalNodeIds,
+        List<Integer> saleShardIds,
+        List<List<Integer>> saleRelayNodeIds,
+        int activeNodeCount) {
     private static final int SMALL_CLUSTER_RELAY_COUNT = 8;
     /** A single relay would get all the packets that it saves the leader. */
     private static final int MIN_RELAY_COUNT = 2;
@@ -24,12 +28,17 @@ public record RelayCandidates(
         spareNodeIds = List.copyOf(spareNodeIds);
         generalNodeIds = List.copyOf(generalNodeIds);
         saleShardIds = List.copyOf(saleShardIds);
- saleRelayNodeIds = List.copyOf(saleRelayNodeIds);
+        saleRelayNodeIds = List.copyOf(saleRelayNodeIds);
     }
 
     /** Describes a cluster in which every active node is a candidate, and all sales share the spare nodes. */
     public RelayCandidates(List<Integer> spareNodeIds, List<Integer> generalNodeIds, List<Integer> saleShardIds) {
-        this(spareNodeIds, generalNodeIds, saleShardIds, Collections.nCopies(saleShardIds.size(), spareNodeIds), spareNodeIds.size() + generalNodeIds.size());
+        this(
+                spareNodeIds,
+                generalNodeIds,
+                saleShardIds,
+                Collections.nCopies(saleShardIds.size(), spareNodeIds),
+                spareNodeIds.size() + generalNodeIds.size());
     }
 
     /** Returns the most relays of a shard. At the square root, a relay has as many peers as the leader has relays. */
@@ -52,7 +61,8 @@ public record RelayCandidates(
             List<Integer> groupNodeIds = saleRelayNodeIds.get(saleIndex);
             addRelays(groupNodeIds, 0, maxRelayCount, replicaNodeIds, relayNodeIds);
             // With several groups, the spare nodes suffice, and each further relay adds packets.
-            if (relayNodeIds.size() >= MIN_RELAY_COUNT && !saleRelayNodeIds.stream().allMatch(groupNodeIds::equals)) {
+            if (relayNodeIds.size() >= MIN_RELAY_COUNT
+                    && !saleRelayNodeIds.stream().allMatch(groupNodeIds::equals)) {
                 return relayNodeIds;
             }
         }

@@ -384,7 +384,8 @@ final class CommandLineTest {
         Map<String, Long> settings = Map.of("controlPollIntervalMs", 200L);
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, settings).startAllNodes()) {
             cluster.fundWallets();
-            String list = " @" + Files.writeString(directory.resolve("tour.txt"), "fan:1=3000\nfan:2=2000\nevent:1=1000\n");
+            String list = " --file "
+                    + Files.writeString(directory.resolve("tour.txt"), "fan:1=3000\nfan:2=2000\nevent:1=1000\n");
             assertFailure("isolate --cluster FILE fan:1=3000 fan:2", "'fan:2' is not PARTITION=RATE");
             assertFailure("isolate --cluster FILE evnet:1=5", "partition kind");
             assertFailure("isolate --cluster FILE --dry-run fan:1", "need PARTITION=RATE");
@@ -394,7 +395,12 @@ final class CommandLineTest {
 
             String output = runToSuccess("isolate --cluster FILE" + list);
 
-            assertEquals(3, output.lines().filter(line -> line.contains("isolated on shard 3")).count(), output);
+            assertEquals(
+                    3,
+                    output.lines()
+                            .filter(line -> line.contains("isolated on shard 3"))
+                            .count(),
+                    output);
             assertTrue(runToSuccess("status --cluster FILE").contains("expects 2,000 calls/s, peak node load 53%"));
             assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
             runToSuccess("isolate --cluster FILE --undo" + list);

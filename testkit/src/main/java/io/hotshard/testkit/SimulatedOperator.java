@@ -1,14 +1,13 @@
 package io.hotshard.testkit;
 
-import java.util.stream.Stream;
-import io.hotshard.cluster.directory.Isolation;
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.ShardRange;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes a cluster at random times while faults are injected, and afterwards checks where the controller left it. */
@@ -24,7 +24,9 @@ final class SimulatedOperator {
     private enum Action {
         ADD_NODE,
         REMOVE_NODE,
-        ISOLATE, ISOLATE_WITH_RATES, END_ISOLATION,
+        ISOLATE,
+        ISOLATE_WITH_RATES,
+        END_ISOLATION,
         PUT_SETTING,
         DESTROY_NODE,
         EMPTY_DATA_DIRECTORY,
@@ -37,8 +39,8 @@ final class SimulatedOperator {
 
     private static final int MAX_ZONE_COUNT = 4;
     private static final int PARTITION_ID_COUNT = 3;
- private static final int MAX_SALE_PARTITION_COUNT = 8;
- private static final int NODE_CALLS_PER_SECOND = 4_000;
+    private static final int MAX_SALE_PARTITION_COUNT = 8;
+    private static final int NODE_CALLS_PER_SECOND = 4_000;
     private static final int SETTLE_TIMEOUT_MS = 60_000;
     private static final String SETTING_NAME = "example";
 
@@ -123,7 +125,14 @@ final class SimulatedOperator {
         ClusterState state = cluster.getLatestState();
         for (ShardRecord shard : state.getDataShards()) {
             if (shard.dedicated()) {
-                requireEqual(shard.isolations().stream().map(Isolation::getHash).sorted().map(hash -> new ShardRange(hash, hash, shard.shardId())).toList(), shard.ranges(), shard);
+                requireEqual(
+                        shard.isolations().stream()
+                                .map(Isolation::getHash)
+                                .sorted()
+                                .map(hash -> new ShardRange(hash, hash, shard.shardId()))
+                                .toList(),
+                        shard.ranges(),
+                        shard);
             }
         }
         for (SimulatedNode node : cluster.getNodes()) {
@@ -172,7 +181,7 @@ final class SimulatedOperator {
                                 : new Command.RemoveNode(removableNodeId));
             case ISOLATE -> submitCommand(new Command.Isolate(drawPartition()));
             case ISOLATE_WITH_RATES -> submitCommand(drawSale());
- case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
+            case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
             case PUT_SETTING ->
                 submitCommand(new Command.PutSetting(
                         SETTING_NAME, new byte[] {(byte) random.nextInt()}, Command.PutSetting.ANY_VERSION));
@@ -260,7 +269,8 @@ final class SimulatedOperator {
                 .distinct()
                 .map(partition -> new PartitionRate(partition, random.nextInt(1, NODE_CALLS_PER_SECOND / 2)))
                 .toList();
-        return new Command.IsolatePartitions(rates, NODE_CALLS_PER_SECOND >> random.nextInt(2), false, random.nextInt(4) > 0);
+        return new Command.IsolatePartitions(
+                rates, NODE_CALLS_PER_SECOND >> random.nextInt(2), false, random.nextInt(4) > 0);
     }
 
     private String drawPartition() {

@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.hotshard.cluster.directory.ClusterState;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import org.jspecify.annotations.Nullable;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large cluster with limited CPUs and default settings: one-core servers, and reserved two-core ones. It serves the
@@ -60,7 +60,7 @@ final class ScaleScenario implements AutoCloseable {
 
     final ControlledCluster control;
     final long isolationMs;
- final PaidOrderGaps gaps = new PaidOrderGaps();
+    final PaidOrderGaps gaps = new PaidOrderGaps();
 
     private final CrowdApplication application = new CrowdApplication(this::chargeCall);
     private final Long2LongCounterMap minOrderCountsByEventId = new Long2LongCounterMap(0);
@@ -87,15 +87,20 @@ final class ScaleScenario implements AutoCloseable {
         int reservedNodeCount = RESERVED_REPLICA_COUNT + RelayCandidates.countRelays(nodeCount);
         double saleFraction = hasThreeZones && nodeCount >= FULL_SALE_NODE_COUNT ? 1 : loadFraction;
         if (tour != null) {
-            reservedNodeCount = Math.max(MIN_TOUR_NODE_COUNT, ZONE_COUNT * (int) Math.round(TOUR_NODE_FRACTION * nodeCount / ZONE_COUNT));
+            reservedNodeCount = Math.max(
+                    MIN_TOUR_NODE_COUNT, ZONE_COUNT * (int) Math.round(TOUR_NODE_FRACTION * nodeCount / ZONE_COUNT));
         } else if (hasThreeZones) {
- // Each zone has a spare, and an equal number of nodes.
+            // Each zone has a spare, and an equal number of nodes.
             reservedNodeCount = ZONE_COUNT * (Math.ceilDiv(reservedNodeCount, ZONE_COUNT) + 1);
         }
         int shardCount = nodeCount - reservedNodeCount;
         random = new SplittableRandom(seed);
         background = new BackgroundMix(application, loadFraction);
-        purchaseRatesByDate = tour == null ? new double[] {saleFraction * FULL_PURCHASES_PER_SECOND} : IntStream.range(0, TourDates.COUNT).mapToDouble(tour::getPurchasesPerSecond).toArray();
+        purchaseRatesByDate = tour == null
+                ? new double[] {saleFraction * FULL_PURCHASES_PER_SECOND}
+                : IntStream.range(0, TourDates.COUNT)
+                        .mapToDouble(tour::getPurchasesPerSecond)
+                        .toArray();
         cluster = new SimulatedCluster(
                 seed,
                 application,
@@ -118,8 +123,10 @@ final class ScaleScenario implements AutoCloseable {
         control = new ControlledCluster(cluster);
         events = cluster.getEvents();
         cluster.waitUntilHealthy(ControlledCluster.TIMEOUT_MS);
-        isolationMs = tour == null ? isolateDates(new Command.Isolate("event:" + SALE_EVENT_ID), 1) : isolateDates(tour.createCommand(nodeCount < FULL_SALE_NODE_COUNT), TourDates.ANNOUNCED_COUNT);
- saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
+        isolationMs = tour == null
+                ? isolateDates(new Command.Isolate("event:" + SALE_EVENT_ID), 1)
+                : isolateDates(tour.createCommand(nodeCount < FULL_SALE_NODE_COUNT), TourDates.ANNOUNCED_COUNT);
+        saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
         backgroundClients = createClients(BACKGROUND_CLIENT_COUNT);
         for (SimulatedNode node : cluster.getNodes()) {
             node.getCpu().setCosts(CpuCosts.TWO_CORE_MACHINE, random.split());
@@ -145,7 +152,9 @@ final class ScaleScenario implements AutoCloseable {
     /** Returns the nodes in the zone of the hottest event's leader. */
     List<SimulatedNode> listNodesInLeaderZone() {
         int zoneIndex = getLeaderNode(SALE_EVENT_ID).getNodeId() % ZONE_COUNT;
-        return cluster.getNodes().stream().filter(node -> node.getNodeId() % ZONE_COUNT == zoneIndex).toList();
+        return cluster.getNodes().stream()
+                .filter(node -> node.getNodeId() % ZONE_COUNT == zoneIndex)
+                .toList();
     }
 
     /** Makes node factor times slower than other machines of its kind. */
@@ -173,7 +182,9 @@ final class ScaleScenario implements AutoCloseable {
         backgroundRecorder = new CallRecorder(startNs, secondCount);
         List<SimulatedCpu.Usage> startUsages = listUsages();
         long startTermSum = sumTerms();
-        IntStream.range(0, purchaseRatesByDate.length).forEach(dateIndex -> scheduleArrivals(purchaseRatesByDate[dateIndex], endNs, () -> submitPurchase(-dateIndex)));
+        IntStream.range(0, purchaseRatesByDate.length)
+                .forEach(dateIndex ->
+                        scheduleArrivals(purchaseRatesByDate[dateIndex], endNs, () -> submitPurchase(-dateIndex)));
         scheduleArrivals(backgroundFactor * background.getCallsPerSecond(), endNs, this::submitBackgroundCall);
         cluster.runFor(secondCount * 1_000L);
         List<SimulatedCpu.Usage> endUsages = listUsages();
@@ -196,7 +207,7 @@ final class ScaleScenario implements AutoCloseable {
                 () -> pendingCalls.isEmpty() && scheduledRefundCount == 0,
                 ControlledCluster.TIMEOUT_MS,
                 () -> "pendingCallCount=" + pendingCalls.size());
-        for (long eventId = 1 - purchaseRatesByDate.length; eventId < AUDITED_EVENT_COUNT; eventId++) {
+        for (long eventId = 1L - purchaseRatesByDate.length; eventId < AUDITED_EVENT_COUNT; eventId++) {
             long orderCount = TicketingScenario.requireOk(
                             cluster.getRequests().executeRequest(application.countOrders, new Request(eventId, 0)))
                     .value();
@@ -244,7 +255,8 @@ final class ScaleScenario implements AutoCloseable {
         }
     }
 
-    private void submitPurchase(long eventId) { submitCall(saleClients, application.purchase, new Request(eventId, random.nextInt(FAN_COUNT)));
+    private void submitPurchase(long eventId) {
+        submitCall(saleClients, application.purchase, new Request(eventId, random.nextInt(FAN_COUNT)));
     }
 
     private void scheduleRefund(Request request) {
@@ -292,7 +304,8 @@ final class ScaleScenario implements AutoCloseable {
                 backgroundRecorder.recordResult(startNs, events.getMonotonicNs());
             } else if (addedOrderCount > 0) {
                 purchaseRecorder.recordResult(startNs, events.getMonotonicNs());
-                gaps.recordPaidOrder(request.eventId(), 
+                gaps.recordPaidOrder(
+                        request.eventId(),
                         cluster.getInitialState()
                                 .getDirectory()
                                 .findShardId(CrowdApplication.FAN.hashPartition(request.fanId())),

@@ -1,8 +1,9 @@
 package io.hotshard.testkit;
 
 import io.hotshard.cluster.controller.Command;
-import java.util.stream.IntStream;
 import io.hotshard.cluster.directory.PartitionRate;
+import java.util.stream.IntStream;
+
 /**
  * The dates of a tour, with 640,000 purchase attempts/s in all and 120,000 on the hottest, and two that are not announced.
  * A date's event ID is its negated index, since the background has the positive IDs.
@@ -28,12 +29,18 @@ record TourDates(double loadFraction) {
     Command.IsolatePartitions createCommand(boolean force) {
         return new Command.IsolatePartitions(
                 IntStream.range(0, ANNOUNCED_COUNT)
-                        .mapToObj(index -> new PartitionRate("event:" + -index, Math.round(CALLS_PER_ATTEMPT * getAttemptsPerSecond(index))))
+                        .mapToObj(index -> new PartitionRate(
+                                "event:" + -index, Math.round(CALLS_PER_ATTEMPT * getAttemptsPerSecond(index))))
                         .toList(),
-                Math.round(loadFraction * NODE_CALLS_PER_SECOND), false, force);
+                Math.round(loadFraction * NODE_CALLS_PER_SECOND),
+                false,
+                force);
     }
 
     private double getAttemptsPerSecond(int dateIndex) {
-        return loadFraction * (dateIndex < ANNOUNCED_COUNT ? HOTTEST_ATTEMPTS_PER_SECOND * StrictMath.pow(dateIndex + 1, -ZIPF_EXPONENT) : UNANNOUNCED_ATTEMPTS_PER_SECOND);
+        return loadFraction
+                * (dateIndex < ANNOUNCED_COUNT
+                        ? HOTTEST_ATTEMPTS_PER_SECOND * StrictMath.pow(dateIndex + 1, -ZIPF_EXPONENT)
+                        : UNANNOUNCED_ATTEMPTS_PER_SECOND);
     }
 }

@@ -1,17 +1,19 @@
 package io.hotshard.testkit;
 
-import java.util.List;
-import java.util.Map;
-import java.util.EnumMap;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.hotshard.cluster.directory.ShardRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** Sells {@link TourDates} in a {@link ScaleScenario}, cuts the power of the hottest date's zone, and restores it. */
 final class TourTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
@@ -43,8 +45,16 @@ final class TourTest {
 
     @BeforeAll
     static void runSteps() {
-        System.out.printf("Isolated %d dates in %d ms, on %d nodes%n", TourDates.ANNOUNCED_COUNT, SCENARIO.isolationMs, SCENARIO.control.getState().collectNodeIds(ShardRecord::isShared).size());
-        System.out.printf("%-21s%s | gap: date wallet shard | leaders%n", NODE_COUNT + " nodes, 3 zones", ScaleReport.HEADER);
+        System.out.printf(
+                "Isolated %d dates in %d ms, on %d nodes%n",
+                TourDates.ANNOUNCED_COUNT,
+                SCENARIO.isolationMs,
+                SCENARIO.control
+                        .getState()
+                        .collectNodeIds(ShardRecord::isShared)
+                        .size());
+        System.out.printf(
+                "%-21s%s | gap: date wallet shard | leaders%n", NODE_COUNT + " nodes, 3 zones", ScaleReport.HEADER);
         List<SimulatedNode> lostNodes = SCENARIO.listNodesInLeaderZone();
         for (Step step : Step.values()) {
             if (step == Step.ZONE_LOST) {
@@ -55,7 +65,13 @@ final class TourTest {
             REPORTS.put(step, SCENARIO.runLoad(1, step.secondCount));
             GAPS.put(step, SCENARIO.gaps.takeMaximums());
             LEADER_NODE_IDS.put(step, listLeaderNodeIds());
-            System.out.printf("%-21s%s | %9d %12d | %s%n", step, REPORTS.get(step).formatRow(), GAPS.get(step).eventGapMs(), GAPS.get(step).walletShardGapMs(), LEADER_NODE_IDS.get(step));
+            System.out.printf(
+                    "%-21s%s | %9d %12d | %s%n",
+                    step,
+                    REPORTS.get(step).formatRow(),
+                    GAPS.get(step).eventGapMs(),
+                    GAPS.get(step).walletShardGapMs(),
+                    LEADER_NODE_IDS.get(step));
         }
         printDateGaps();
     }
@@ -93,7 +109,8 @@ final class TourTest {
     private static List<Integer> listLeaderNodeIds() {
         return SCENARIO.control.getState().getDataShards().stream()
                 .filter(ShardRecord::isShared)
-                .flatMap(shard -> Stream.ofNullable(SCENARIO.control.cluster.getShard(shard.shardId()).findLeader()))
+                .flatMap(shard -> Stream.ofNullable(
+                        SCENARIO.control.cluster.getShard(shard.shardId()).findLeader()))
                 .map(leader -> leader.getNode().getNodeId())
                 .toList();
     }
@@ -102,8 +119,13 @@ final class TourTest {
         System.out.printf("date shard | longest gap in ms: %s%n", List.of(Step.values()));
         for (int dateIndex = 0; dateIndex < TourDates.COUNT; dateIndex++) {
             long eventId = -dateIndex;
-            System.out.printf("%4d %5d | %s%n", dateIndex, ScaleScenario.getOwner(SCENARIO.control.getState(), eventId).shardId(),
-                    GAPS.values().stream().map(gaps -> gaps.gapsMsByEventId().get(eventId)).toList());
+            System.out.printf(
+                    "%4d %5d | %s%n",
+                    dateIndex,
+                    ScaleScenario.getOwner(SCENARIO.control.getState(), eventId).shardId(),
+                    GAPS.values().stream()
+                            .map(gaps -> gaps.gapsMsByEventId().get(eventId))
+                            .toList());
         }
     }
 }

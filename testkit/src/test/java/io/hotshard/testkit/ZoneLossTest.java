@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.directory.ClusterState;

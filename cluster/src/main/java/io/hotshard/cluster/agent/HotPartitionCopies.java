@@ -1,9 +1,9 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.protocol.PeerNetwork;
 import java.util.List;

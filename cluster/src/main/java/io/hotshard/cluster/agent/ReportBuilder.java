@@ -1,22 +1,20 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.engine.move.RangeStatus;
-import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -150,16 +148,21 @@ final class ReportBuilder {
 
     private Load updateLoad(Load previous, ShardStatus status, long callsPerSecond) {
         List<PartitionRate> hotPartitions = status.engine().hotPartitions().stream()
-                .filter(hot -> hot.callsPerSecond() >= (previous.getCallsPerSecond(hot.partition()) == 0 ? options.hotCallsPerSecond() : options.getCooledCallsPerSecond()))
+                .filter(hot -> hot.callsPerSecond()
+                        >= (previous.getCallsPerSecond(hot.partition()) == 0
+                                ? options.hotCallsPerSecond()
+                                : options.getCooledCallsPerSecond()))
                 .map(hot -> new PartitionRate(hot.partition(), hot.callsPerSecond()))
                 .toList();
         // A fixed step could leave the rate of a cooled partition above a low threshold for ever.
         long minRateChange = options.hotCallsPerSecond() / 20;
-        
+
         // The controller subtracts one rate from the other, so they are reported together.
         boolean ratesChanged = hasChanged(previous.callsPerSecond(), callsPerSecond, minRateChange)
                 || hotPartitions.size() != previous.hotPartitions().size()
-                || hotPartitions.stream().anyMatch(hot -> hasChanged(previous.getCallsPerSecond(hot.partition()), hot.callsPerSecond(), minRateChange));
+                || hotPartitions.stream()
+                        .anyMatch(hot -> hasChanged(
+                                previous.getCallsPerSecond(hot.partition()), hot.callsPerSecond(), minRateChange));
         return new Load(
                 suppressNoise(previous.rowBytes(), status.rowMemoryBytes(), MIN_BYTES_CHANGE),
                 ratesChanged ? callsPerSecond : previous.callsPerSecond(),

@@ -111,7 +111,8 @@ final class RestoreLayout {
             }
         }
         for (ShardRecord shard : state.getDataShards()) {
-            for (Isolation isolation : shard.isolations()) { long hash = isolation.getHash();
+            for (Isolation isolation : shard.isolations()) {
+                long hash = isolation.getHash();
                 planned = planned.withRange(new ShardRange(hash, hash, shard.shardId()));
             }
         }

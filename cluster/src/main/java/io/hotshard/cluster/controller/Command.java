@@ -1,10 +1,10 @@
 package io.hotshard.cluster.controller;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.tree.UnionCodec;
 import java.util.List;
 
@@ -18,7 +18,8 @@ public sealed interface Command {
             PutSetting.class,
             AddShard.class,
             CancelRemoval.class,
-            IsolateOnNodes.class, IsolatePartitions.class));
+            IsolateOnNodes.class,
+            IsolatePartitions.class));
 
     /** Adds node, whose ID must be the next unused one. */
     record AddNode(NodeRecord node) implements Command {}
@@ -65,7 +66,10 @@ public sealed interface Command {
             implements Command {}
 
     default boolean selectsNodes() {
-        return this instanceof Isolate || this instanceof IsolateOnNodes || this instanceof IsolatePartitions || this instanceof AddShard;
+        return this instanceof Isolate
+                || this instanceof IsolateOnNodes
+                || this instanceof IsolatePartitions
+                || this instanceof AddShard;
     }
 
     default byte[] encodeBytes() {

@@ -1,19 +1,19 @@
 package io.hotshard.cluster.controller;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Turns operators' commands into changes of the cluster state. */
@@ -43,7 +43,7 @@ final class Commands {
             case Command.IsolateOnNodes(String partition, List<Integer> nodeIds) ->
                 isolatePartition(view, plan, partition, nodeIds);
             case Command.IsolatePartitions sale -> isolatePartitions(view, plan, sale);
- case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
+            case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
             case Command.PutSetting setting -> putSetting(view, plan, setting);
             case Command.AddShard shard -> addShard(view, plan, shard);
         }
@@ -183,10 +183,13 @@ final class Commands {
         if (view.isRecovering()) {
             throw createRecoveryRefusal(view, plan);
         }
-        ClusterState state = SalePlanner.planSale(view, plan.getState(), command.partitions(), command.nodeCallsPerSecond());
+        ClusterState state =
+                SalePlanner.planSale(view, plan.getState(), command.partitions(), command.nodeCallsPerSecond());
         List<String> problems = new SaleAssessment(state).listProblems();
         if (!problems.isEmpty() && !command.force()) {
-            throw new InsufficientNodesException("the nodes cannot carry the sale: " + String.join("; ", problems), view.findUnresponsiveNodeIds(state));
+            throw new InsufficientNodesException(
+                    "the nodes cannot carry the sale: " + String.join("; ", problems),
+                    view.findUnresponsiveNodeIds(state));
         }
         if (!command.dryRun()) {
             state.getDataShards().forEach(plan::putShard);
@@ -195,15 +198,19 @@ final class Commands {
 
     private static void requireRate(String name, long callsPerSecond, long minCallsPerSecond) {
         if (callsPerSecond < minCallsPerSecond || callsPerSecond > MAX_CALLS_PER_SECOND) {
-            throw new IllegalArgumentException(name + "=" + callsPerSecond + " must be from " + minCallsPerSecond + " to " + MAX_CALLS_PER_SECOND);
+            throw new IllegalArgumentException(
+                    name + "=" + callsPerSecond + " must be from " + minCallsPerSecond + " to " + MAX_CALLS_PER_SECOND);
         }
     }
 
     private static void requireIsolationCount(ClusterState state, List<Long> hashes) {
-        long addedCount = hashes.stream().filter(hash -> state.findIsolatingShard(hash) == null).count();
+        long addedCount = hashes.stream()
+                .filter(hash -> state.findIsolatingShard(hash) == null)
+                .count();
         long isolationCount = state.listIsolations().size() + addedCount;
         if (addedCount > 0 && isolationCount > MAX_ISOLATION_COUNT) {
-            throw new IllegalArgumentException("isolationCount=" + isolationCount + " would exceed " + MAX_ISOLATION_COUNT + "; end an isolation first");
+            throw new IllegalArgumentException("isolationCount=" + isolationCount + " would exceed "
+                    + MAX_ISOLATION_COUNT + "; end an isolation first");
         }
     }
 

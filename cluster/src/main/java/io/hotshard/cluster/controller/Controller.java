@@ -118,7 +118,8 @@ public final class Controller {
                 new RepairPolicy(),
                 new ZoneAvoidancePolicy(),
                 new SpareShardPolicy(),
-                new HotPartitionPolicy(), new SaleBalancer(),
+                new HotPartitionPolicy(),
+                new SaleBalancer(),
                 new IsolationPolicy(),
                 new BalancePolicy(initialState));
     }

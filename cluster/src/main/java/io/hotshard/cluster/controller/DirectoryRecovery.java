@@ -46,7 +46,8 @@ final class DirectoryRecovery {
         }
         List<Isolation> isolations = lost.isolations().stream()
                 // A cached record is validated only after this merge, so its partition can have no hash.
-                .filter(isolation -> state.listIsolations().stream().noneMatch(other -> other.partition().equals(isolation.partition())))
+                .filter(isolation -> state.listIsolations().stream()
+                        .noneMatch(other -> other.partition().equals(isolation.partition())))
                 .toList();
         return lost.withRanges(List.of()).withOutgoingMove(null).withIsolations(isolations, lost.nodeCallsPerSecond());
     }

@@ -1,6 +1,5 @@
 package io.hotshard.cluster.controller;
 
-import java.util.Optional;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -35,7 +35,7 @@ final class HotPartitionPolicy implements Policy {
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
- coolingTimes.removeKeys(hash -> plan.getState().findIsolatingShard(hash) == null);
+        coolingTimes.removeKeys(hash -> plan.getState().findIsolatingShard(hash) == null);
         for (ShardRecord shard : plan.getState().getDataShards()) {
             if (shard.dedicated()) {
                 shard.isolations().forEach(isolation -> endCooledIsolation(view, plan, shard, isolation));
@@ -112,9 +112,9 @@ final class HotPartitionPolicy implements Policy {
         long hash = isolation.getHash();
         Load load = view.getLoad(plan.getState().getOwner(hash).shardId());
         long callsPerSecond = shard.isShared() ? load.getCallsPerSecond(isolation.partition()) : load.callsPerSecond();
-        boolean cooling = callsPerSecond < view.getOptions().getCooledCallsPerSecond()
-                && isolation.automatic();
-        if (coolingTimes.observeCondition(hash, cooling, view.getTimeMs()) >= view.getOptions().getCoolingDelayMs()) {
+        boolean cooling = callsPerSecond < view.getOptions().getCooledCallsPerSecond() && isolation.automatic();
+        if (coolingTimes.observeCondition(hash, cooling, view.getTimeMs())
+                >= view.getOptions().getCoolingDelayMs()) {
             plan.endIsolation(hash);
         }
     }

@@ -1,7 +1,7 @@
 package io.hotshard.cluster.controller;
 
-import java.util.List;
 import io.hotshard.cluster.directory.ClusterState;
+import java.util.List;
 
 /** Refuses a command that could succeed once further nodes have reported. */
 final class InsufficientNodesException extends IllegalArgumentException {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Moves partitions to their dedicated shards and back. */
 final class IsolationPolicy implements Policy {
@@ -22,7 +21,8 @@ final class IsolationPolicy implements Policy {
     public void planChanges(ClusterView view, Plan plan) {
         for (ShardRecord shard : plan.getState().getDataShards()) {
             if (shard.dedicated()) {
-                shard.isolations().forEach(isolation -> fetchPartition(view, plan, shard.shardId(), isolation.getHash()));
+                shard.isolations()
+                        .forEach(isolation -> fetchPartition(view, plan, shard.shardId(), isolation.getHash()));
                 returnOtherRanges(view, plan, shard.shardId());
             }
         }
@@ -37,7 +37,11 @@ final class IsolationPolicy implements Policy {
     }
 
     /** With a positive nodeCallsPerSecond, the shard is shared. */
-    static boolean startIsolation(ClusterView view, Plan plan, List<Isolation> isolations, long nodeCallsPerSecond,
+    static boolean startIsolation(
+            ClusterView view,
+            Plan plan,
+            List<Isolation> isolations,
+            long nodeCallsPerSecond,
             Predicate<NodeRecord> filter,
             List<Integer> preferredNodeIds) {
         NodeSelector selector = new NodeSelector(view, plan.getState(), preferredNodeIds);
@@ -67,12 +71,13 @@ final class IsolationPolicy implements Policy {
     }
 
     /** A node follows a redirect only to a shard that it knows, so its first move waits until all do. */
- private static void fetchPartition(ClusterView view, Plan plan, int shardId, long hash) {
+    private static void fetchPartition(ClusterView view, Plan plan, int shardId, long hash) {
         ClusterState state = plan.getState();
         ShardRecord shard = state.getShard(shardId);
-        
+
         ShardRecord owner = state.getOwner(hash);
-        if (shard.replicas().isStable() && owner.shardId() != shardId
+        if (shard.replicas().isStable()
+                && owner.shardId() != shardId
                 && owner.outgoingMove() == null
                 && (!shard.ranges().isEmpty() || view.isVersionKnown(state.getShardVersion(shardId)))) {
             plan.putShard(owner.withOutgoingMove(new ShardRange(hash, hash, shardId)));

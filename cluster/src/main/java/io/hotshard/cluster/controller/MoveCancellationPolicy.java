@@ -1,10 +1,10 @@
 package io.hotshard.cluster.controller;
 
-import java.util.List;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.protocol.ShardRange;
+import java.util.List;
 
 /**
  * Withdraws the moves that were refused, and those whose isolation has ended. The source then aborts its copy. If it has
@@ -23,12 +23,16 @@ final class MoveCancellationPolicy implements Policy {
 
     private static void cancelMoveIfNeeded(ClusterView view, Plan plan, int sourceShardId, ShardRange move) {
         ShardRecord destination = plan.getState().getShard(move.shardId());
-        List<Long> isolatedHashes = destination.isolations().stream().map(Isolation::getHash).filter(move::containsHash).toList();
+        List<Long> isolatedHashes = destination.isolations().stream()
+                .map(Isolation::getHash)
+                .filter(move::containsHash)
+                .toList();
         LeaderReport leader = view.findLeader(sourceShardId);
         boolean refused = leader != null && move.equals(leader.refusedMove());
         if (refused) {
             view.getMoveBackoff().recordRefusal(sourceShardId, view.getTimeMs());
-        isolatedHashes.forEach(plan::endIsolation); }
+            isolatedHashes.forEach(plan::endIsolation);
+        }
         if (refused || (destination.dedicated() && isolatedHashes.isEmpty())) {
             plan.putShard(plan.getState().getShard(sourceShardId).withOutgoingMove(null));
         }

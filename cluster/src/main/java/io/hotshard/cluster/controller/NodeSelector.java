@@ -76,7 +76,8 @@ final class NodeSelector {
     }
 
     /** Unless the node is to be the preferred leader, the first of keptNodeIds is. */
-    Optional<Integer> selectNode(ShardRecord shard, List<Integer> keptNodeIds, boolean selectsLeader, Predicate<NodeRecord> filter) {
+    Optional<Integer> selectNode(
+            ShardRecord shard, List<Integer> keptNodeIds, boolean selectsLeader, Predicate<NodeRecord> filter) {
         List<NodeRecord> keptNodes = keptNodeIds.stream().map(state::getNode).toList();
         Comparator<NodeRecord> byZoneUse = Comparator.comparingLong(node -> keptNodes.stream()
                 .filter(kept -> kept.zone().equals(node.zone()))
@@ -92,8 +93,16 @@ final class NodeSelector {
                         .thenComparing(byZoneUse)
                         .thenComparing(node -> lacksDiskSpace(view, node, shard))
                         .thenComparingInt(node -> -preferredNodeIds.reversed().indexOf(node.nodeId()))
-                        .thenComparing(shard.isShared() ? new SaleLoads(state, shard.shardId()).orderNodes(shard, selectsLeader || keptNodes.isEmpty() ? null : keptNodes.getFirst()) : (_, _) -> 0)
- .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())
+                        .thenComparing(
+                                shard.isShared()
+                                        ? new SaleLoads(state, shard.shardId())
+                                                .orderNodes(
+                                                        shard,
+                                                        selectsLeader || keptNodes.isEmpty()
+                                                                ? null
+                                                                : keptNodes.getFirst())
+                                        : (_, _) -> 0)
+                        .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())
                         .thenComparing(orderByInterference(shard, keptNodeIds)))
                 .map(NodeRecord::nodeId);
     }
@@ -237,7 +246,10 @@ final class NodeSelector {
     /** A dedicated shard counts with its partitions' calls even before those have arrived. */
     private long estimateCallsPerSecond(ShardRecord shard) {
         long expectedCallsPerSecond = shard.isolations().stream()
-                .mapToLong(isolation -> Math.max(isolation.callsPerSecond(), view.getLoad(state.getOwner(isolation.getHash()).shardId()).getCallsPerSecond(isolation.partition())))
+                .mapToLong(isolation -> Math.max(
+                        isolation.callsPerSecond(),
+                        view.getLoad(state.getOwner(isolation.getHash()).shardId())
+                                .getCallsPerSecond(isolation.partition())))
                 .sum();
         return Math.max(expectedCallsPerSecond, view.getLoad(shard.shardId()).callsPerSecond());
     }

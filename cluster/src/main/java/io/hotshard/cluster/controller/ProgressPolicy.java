@@ -8,7 +8,6 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
-import java.util.Objects;
 
 /** Records what the shards and nodes have completed. */
 final class ProgressPolicy implements Policy {
@@ -64,7 +63,8 @@ final class ProgressPolicy implements Policy {
     /** An isolation can select a node that has just failed. Returns false if it finds no other nodes. */
     private static boolean restartIsolation(ClusterView view, Plan plan, ShardRecord shard) {
         abandonShard(plan, shard);
-        return IsolationPolicy.startIsolation(view, plan, shard.isolations(), shard.nodeCallsPerSecond(), _ -> true, List.of());
+        return IsolationPolicy.startIsolation(
+                view, plan, shard.isolations(), shard.nodeCallsPerSecond(), _ -> true, List.of());
     }
 
     private static boolean hasLostNode(ClusterView view, ShardRecord shard) {

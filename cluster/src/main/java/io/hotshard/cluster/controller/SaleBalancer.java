@@ -1,12 +1,13 @@
 package io.hotshard.cluster.controller;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Comparator;
-import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
 /**
  * Raises the expected rates that partitions of shared shards exceed, and moves partitions off the shards that this
  * overloads. Rates never fall and each move lowers the higher of two loads, so no move causes its reverse.
@@ -27,7 +28,10 @@ final class SaleBalancer implements Policy {
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         excessTimes.removeKeys(hash -> plan.getState().findIsolatingShard(hash) == null);
-        List<Integer> shardIds = plan.getState().getDataShards().stream().filter(ShardRecord::isShared).map(ShardRecord::shardId).toList();
+        List<Integer> shardIds = plan.getState().getDataShards().stream()
+                .filter(ShardRecord::isShared)
+                .map(ShardRecord::shardId)
+                .toList();
         shardIds.forEach(shardId -> raiseExpectedRates(view, plan, shardId));
         shardIds.forEach(shardId -> relieveShard(view, plan, plan.getState().getShard(shardId)));
     }
@@ -36,8 +40,10 @@ final class SaleBalancer implements Policy {
         for (Isolation isolation : plan.getState().getShard(shardId).isolations()) {
             long callsPerSecond = view.getLoad(shardId).getCallsPerSecond(isolation.partition());
             boolean exceeds = callsPerSecond > MIN_EXCESS_RATIO * isolation.callsPerSecond();
-            if (excessTimes.observeCondition(isolation.getHash(), exceeds, view.getTimeMs()) >= view.getOptions().getMinIsolationDelayMs()) {
-                plan.putShard(plan.getState().getShard(shardId).withIsolation(isolation.withCallsPerSecond(callsPerSecond)));
+            if (excessTimes.observeCondition(isolation.getHash(), exceeds, view.getTimeMs())
+                    >= view.getOptions().getMinIsolationDelayMs()) {
+                plan.putShard(
+                        plan.getState().getShard(shardId).withIsolation(isolation.withCallsPerSecond(callsPerSecond)));
             }
         }
     }
@@ -45,12 +51,16 @@ final class SaleBalancer implements Policy {
     private static void relieveShard(ClusterView view, Plan plan, ShardRecord source) {
         double load = SaleLoads.computeLoad(source);
         ClusterState state = plan.getState();
-        if (load <= MAX_SHARD_LOAD || source.isolations().size() < 2 || !isIdle(view, state, source) || !view.canStartMove(source.shardId())) {
+        if (load <= MAX_SHARD_LOAD
+                || source.isolations().size() < 2
+                || !isIdle(view, state, source)
+                || !view.canStartMove(source.shardId())) {
             return;
         }
         Optional<ShardRecord> destination = source.isolations().stream()
                 .flatMap(isolation -> SalePlanner.listDestinations(state, isolation)
-                        .filter(shard -> shard.shardId() != source.shardId() && isIdle(view, state, state.getShard(shard.shardId())))
+                        .filter(shard -> shard.shardId() != source.shardId()
+                                && isIdle(view, state, state.getShard(shard.shardId())))
                         .limit(1))
                 .filter(shard -> computeHigherLoad(source, shard) <= load - MIN_LOAD_GAIN)
                 .min(Comparator.comparingDouble(shard -> computeHigherLoad(source, shard)));
@@ -69,9 +79,11 @@ final class SaleBalancer implements Policy {
                 .orElseThrow();
         Plan trial = new Plan(plan.getState());
         if (computeHigherLoad(source, part) <= SaleLoads.computeLoad(source) - MIN_LOAD_GAIN
-                && IsolationPolicy.startIsolation(view, trial, part.isolations(), part.nodeCallsPerSecond(), _ -> true, List.of())) {
+                && IsolationPolicy.startIsolation(
+                        view, trial, part.isolations(), part.nodeCallsPerSecond(), _ -> true, List.of())) {
             ClusterState state = trial.getState();
-            ShardRecord shard = Objects.requireNonNull(state.findIsolatingShard(part.isolations().getFirst().getHash()));
+            ShardRecord shard = Objects.requireNonNull(
+                    state.findIsolatingShard(part.isolations().getFirst().getHash()));
             if (SaleLoads.isWithin(new SaleLoads(state).computePeakLoad(shard), 1)) {
                 plan.putIsolatingShard(shard);
             }
@@ -89,6 +101,8 @@ final class SaleBalancer implements Policy {
         return view.findLeader(shard.shardId()) != null
                 && !shard.hasOperation()
                 && shard.ranges().size() == shard.isolations().size()
-                && shard.isolations().stream().allMatch(isolation -> state.getOwner(isolation.getHash()).shardId() == shard.shardId());
+                && shard.isolations().stream()
+                        .allMatch(
+                                isolation -> state.getOwner(isolation.getHash()).shardId() == shard.shardId());
     }
 }

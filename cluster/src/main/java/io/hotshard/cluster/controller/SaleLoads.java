@@ -1,13 +1,14 @@
 package io.hotshard.cluster.controller;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The expected loads that isolated partitions put on the nodes of their replicas, as fractions of a node's capacity. A
  * node's peak load assumes that it takes over every shard that it follows from one lost zone, so it holds whichever
@@ -51,7 +52,8 @@ public final class SaleLoads {
             loadsByNodeId[node.nodeId()].steadyLoad = getBaseLoad(node);
         }
         state.getDataShards().stream()
-                .filter(shard -> shard.shardId() != excludedShardId && !shard.getDataNodeIds().isEmpty())
+                .filter(shard -> shard.shardId() != excludedShardId
+                        && !shard.getDataNodeIds().isEmpty())
                 .filter(shard -> shard.isShared() || shard.isIsolatedByOperator())
                 .forEach(shard -> addShard(state, shard));
     }
@@ -71,7 +73,10 @@ public final class SaleLoads {
 
     /** Returns the highest peak load among the nodes of shard. */
     public double computePeakLoad(ShardRecord shard) {
-        return shard.getDataNodeIds().stream().mapToDouble(this::getPeakLoad).max().orElse(0);
+        return shard.getDataNodeIds().stream()
+                .mapToDouble(this::getPeakLoad)
+                .max()
+                .orElse(0);
     }
 
     double getPeakLoad(int nodeId) {
@@ -82,7 +87,8 @@ public final class SaleLoads {
     boolean canCarry(ClusterState state, ShardRecord shard) {
         NodeRecord leader = state.getNode(shard.getDataNodeIds().getFirst());
         return shard.getDataNodeIds().stream()
-                .allMatch(nodeId -> isWithin(predictPeakLoad(nodeId, shard, nodeId == leader.nodeId() ? null : leader), 1));
+                .allMatch(nodeId ->
+                        isWithin(predictPeakLoad(nodeId, shard, nodeId == leader.nodeId() ? null : leader), 1));
     }
 
     /**
@@ -90,7 +96,8 @@ public final class SaleLoads {
      * packed onto few reserved nodes, since the other ones relay. Without any capacity, the lowest peak load is first.
      */
     Comparator<NodeRecord> orderNodes(ShardRecord shard, @Nullable NodeRecord leader) {
-        return Comparator.<NodeRecord>comparingDouble(node -> hasCapacity(node.nodeId(), shard, leader) ? 0 : predictPeakLoad(node.nodeId(), shard, leader))
+        return Comparator.<NodeRecord>comparingDouble(node ->
+                        hasCapacity(node.nodeId(), shard, leader) ? 0 : predictPeakLoad(node.nodeId(), shard, leader))
                 .thenComparing(node -> !node.reserved())
                 // A node can follow two leaders only if they are in different zones.
                 .thenComparingDouble(node -> leader == null ? leaderLoadsByZone.getOrDefault(node.zone(), 0.0) : 0)
@@ -111,7 +118,9 @@ public final class SaleLoads {
 
     private double predictPeakLoad(int nodeId, ShardRecord shard, @Nullable NodeRecord leader) {
         NodeLoad load = loadsByNodeId[nodeId];
-        double takeoverLoad = leader == null ? 0 : load.takeoverLoadsByZone.getOrDefault(leader.zone(), 0.0) + computeTakeoverLoad(shard);
+        double takeoverLoad = leader == null
+                ? 0
+                : load.takeoverLoadsByZone.getOrDefault(leader.zone(), 0.0) + computeTakeoverLoad(shard);
         return predictSteadyLoad(nodeId, shard, leader) + Math.max(load.getMaxTakeoverLoad(), takeoverLoad);
     }
 

@@ -1,15 +1,16 @@
 package io.hotshard.cluster.controller;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.stream.Stream;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.PartitionRate;
-import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * Packs partitions with expected rates into few shared shards, because the packets of relays and wallet shards grow with
  * the number of hot shards. See journal/design/many-sales.md.
@@ -27,21 +28,29 @@ final class SalePlanner {
     private SalePlanner() {}
 
     /** Returns state with the partitions of rates isolated, even if that overloads nodes. */
-    static ClusterState planSale(ClusterView view, ClusterState state, List<PartitionRate> rates, long requestedCallsPerSecond) {
+    static ClusterState planSale(
+            ClusterView view, ClusterState state, List<PartitionRate> rates, long requestedCallsPerSecond) {
         long nodeCallsPerSecond = requestedCallsPerSecond > 0
                 ? requestedCallsPerSecond
-                : state.getDataShards().stream().filter(ShardRecord::isShared).mapToLong(ShardRecord::nodeCallsPerSecond).findFirst().orElse(DEFAULT_NODE_CALLS_PER_SECOND);
+                : state.getDataShards().stream()
+                        .filter(ShardRecord::isShared)
+                        .mapToLong(ShardRecord::nodeCallsPerSecond)
+                        .findFirst()
+                        .orElse(DEFAULT_NODE_CALLS_PER_SECOND);
         List<Isolation> isolations = rates.stream()
                 .map(rate -> new Isolation(rate.partition(), false, rate.callsPerSecond()))
                 .sorted(Comparator.comparingLong(Isolation::callsPerSecond).reversed())
                 .toList();
-        ClusterState fewShards = placePartitions(view, state, isolations, nodeCallsPerSecond, SaleLoads.MAX_STEADY_LOAD);
+        ClusterState fewShards =
+                placePartitions(view, state, isolations, nodeCallsPerSecond, SaleLoads.MAX_STEADY_LOAD);
         double peakLoad = new SaleAssessment(fewShards).computeMaxReplicaLoad();
         if (SaleLoads.isWithin(peakLoad, 1)) {
             return fewShards;
         }
         ClusterState smallShards = placePartitions(view, state, isolations, nodeCallsPerSecond, SMALL_SHARD_LOAD);
-        return SaleLoads.isWithin(peakLoad, new SaleAssessment(smallShards).computeMaxReplicaLoad()) ? fewShards : smallShards;
+        return SaleLoads.isWithin(peakLoad, new SaleAssessment(smallShards).computeMaxReplicaLoad())
+                ? fewShards
+                : smallShards;
     }
 
     /** Returns, with isolation added, each shared shard of a sale whose nodes have the capacity, the least loaded first. */
@@ -54,7 +63,12 @@ final class SalePlanner {
                 .filter(shard -> new SaleLoads(state, shard.shardId()).canCarry(state, shard));
     }
 
-    private static ClusterState placePartitions(ClusterView view, ClusterState state, List<Isolation> isolations, long nodeCallsPerSecond, double maxShardLoad) {
+    private static ClusterState placePartitions(
+            ClusterView view,
+            ClusterState state,
+            List<Isolation> isolations,
+            long nodeCallsPerSecond,
+            double maxShardLoad) {
         Plan plan = new Plan(state);
         state.getDataShards().stream()
                 .filter(ShardRecord::isShared)
@@ -68,7 +82,8 @@ final class SalePlanner {
         }
         for (List<Isolation> group : groupPartitions(unplaced, maxShardLoad * nodeCallsPerSecond)) {
             if (!IsolationPolicy.startIsolation(view, plan, group, nodeCallsPerSecond, _ -> true, List.of())) {
-                throw new InsufficientNodesException("isolating " + group.getFirst().partition(), view, state);
+                throw new InsufficientNodesException(
+                        "isolating " + group.getFirst().partition(), view, state);
             }
         }
         return plan.getState();
@@ -78,29 +93,37 @@ final class SalePlanner {
     private static boolean tryJoinShard(Plan plan, Isolation isolation, double maxShardLoad) {
         long hash = isolation.getHash();
         ShardRecord current = plan.getState().findIsolatingShard(hash);
-        if (current != null && current.isShared()
-                && isolation.callsPerSecond() <= Objects.requireNonNull(current.findIsolation(hash)).callsPerSecond()) {
+        if (current != null
+                && current.isShared()
+                && isolation.callsPerSecond()
+                        <= Objects.requireNonNull(current.findIsolation(hash)).callsPerSecond()) {
             plan.putShard(current.withIsolation(isolation));
             return true;
         }
         Optional<ShardRecord> destination = listDestinations(plan.getState(), isolation)
-                .filter(shard -> shard.isolations().size() == 1 || SaleLoads.isWithin(SaleLoads.computeLoad(shard), maxShardLoad))
+                .filter(shard -> shard.isolations().size() == 1
+                        || SaleLoads.isWithin(SaleLoads.computeLoad(shard), maxShardLoad))
                 .min(Comparator.comparing(shard -> current == null || shard.shardId() != current.shardId()));
         destination.ifPresent(plan::putIsolatingShard);
         return destination.isPresent();
     }
 
     /** Returns the fewest groups of about equal rates, the busiest first. Only a single partition can exceed maxCallsPerSecond. */
-    private static List<List<Isolation>> groupPartitions(List<Isolation> descendingIsolations, double maxCallsPerSecond) {
+    private static List<List<Isolation>> groupPartitions(
+            List<Isolation> descendingIsolations, double maxCallsPerSecond) {
         for (int groupCount = Math.ceilDiv(descendingIsolations.size(), MAX_PARTITIONS_PER_SHARD); ; groupCount++) {
-            List<List<Isolation>> groups = Stream.<List<Isolation>>generate(ArrayList::new).limit(groupCount).toList();
+            List<List<Isolation>> groups = Stream.<List<Isolation>>generate(ArrayList::new)
+                    .limit(groupCount)
+                    .toList();
             descendingIsolations.forEach(isolation -> groups.stream()
                     .filter(group -> group.size() < MAX_PARTITIONS_PER_SHARD)
                     .min(Comparator.comparingLong(SalePlanner::sumRates))
                     .orElseThrow()
                     .add(isolation));
             if (groups.stream().allMatch(group -> group.size() == 1 || sumRates(group) <= maxCallsPerSecond)) {
-                return groups.stream().sorted(Comparator.comparingLong(SalePlanner::sumRates).reversed()).toList();
+                return groups.stream()
+                        .sorted(Comparator.comparingLong(SalePlanner::sumRates).reversed())
+                        .toList();
             }
         }
     }

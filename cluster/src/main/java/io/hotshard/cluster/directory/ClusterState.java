@@ -1,7 +1,5 @@
 package io.hotshard.cluster.directory;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.NodeZones;
@@ -9,7 +7,9 @@ import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.protocol.ShardRange;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -121,7 +121,9 @@ public final class ClusterState {
         Map<Long, ShardRecord> shardsByHash = isolatingShardsByHash;
         if (shardsByHash == null) {
             Map<Long, ShardRecord> entries = new HashMap<>();
-            getShards().forEach(shard -> shard.isolations().forEach(isolation -> entries.putIfAbsent(isolation.getHash(), shard)));
+            getShards()
+                    .forEach(shard ->
+                            shard.isolations().forEach(isolation -> entries.putIfAbsent(isolation.getHash(), shard)));
             shardsByHash = Map.copyOf(entries);
             isolatingShardsByHash = shardsByHash;
         }
@@ -129,7 +131,9 @@ public final class ClusterState {
     }
 
     public List<Isolation> listIsolations() {
-        return getShards().stream().flatMap(shard -> shard.isolations().stream()).toList();
+        return getShards().stream()
+                .flatMap(shard -> shard.isolations().stream())
+                .toList();
     }
 
     /** Returns whether a partition is on its dedicated shard if it has one, on a general shard if not, and stays. */
@@ -141,7 +145,9 @@ public final class ClusterState {
     }
 
     public List<String> listPartitionsIsolatedByOperator() {
-        return listIsolations().stream().filter(isolation -> !isolation.automatic()).map(Isolation::partition)
+        return listIsolations().stream()
+                .filter(isolation -> !isolation.automatic())
+                .map(Isolation::partition)
                 .toList();
     }
 
@@ -267,7 +273,8 @@ public final class ClusterState {
         Predicate<NodeRecord> canRelay = node -> node.isActive() && !node.zone().equals(avoidedZone);
         Set<Integer> occupiedNodeIds = collectNodeIds(shard -> !shard.isSpare());
         List<Integer> announcedShardIds = listShardIds(ShardRecord::isIsolatedByOperator);
-        List<Integer> saleShardIds = announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds;
+        List<Integer> saleShardIds =
+                announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds;
         List<Integer> spareNodeIds = zones.interleaveZones(listNodeIds(
                 node -> canRelay.test(node) && node.reserved() && !occupiedNodeIds.contains(node.nodeId())));
         int activeNodeCount = listNodeIds(NodeRecord::isActive).size();
@@ -275,7 +282,11 @@ public final class ClusterState {
                 spareNodeIds,
                 zones.interleaveZones(listNodeIds(canRelay.and(NodeRecord::acceptsGeneralShards))),
                 saleShardIds,
-                RelayGroups.assignRelays(saleShardIds.stream().map(this::getShard).toList(), spareNodeIds, zones, RelayCandidates.countRelays(activeNodeCount)),
+                RelayGroups.assignRelays(
+                        saleShardIds.stream().map(this::getShard).toList(),
+                        spareNodeIds,
+                        zones,
+                        RelayCandidates.countRelays(activeNodeCount)),
                 activeNodeCount);
     }
 

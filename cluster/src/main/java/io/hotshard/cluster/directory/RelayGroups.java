@@ -1,15 +1,16 @@
 package io.hotshard.cluster.directory;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.hotshard.protocol.NodeZones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Divides the spare nodes into disjoint groups of relays, in proportion to the loads of their sales. The sales of one group
  * have the same relays, so a client or a wallet shard has one relay for all of them. See journal/design/many-sales.md.
@@ -23,7 +24,8 @@ final class RelayGroups {
     private RelayGroups() {}
 
     /** Returns the relays of each of sales. spareNodeIds takes the zones in turn. */
-    static List<List<Integer>> assignRelays(List<ShardRecord> sales, List<Integer> spareNodeIds, NodeZones zones, int maxRelayCount) {
+    static List<List<Integer>> assignRelays(
+            List<ShardRecord> sales, List<Integer> spareNodeIds, NodeZones zones, int maxRelayCount) {
         List<Integer> nodeIds = spareNodeIds.subList(0, Math.min(spareNodeIds.size(), sales.size() * maxRelayCount));
         double[] loads = sales.stream().mapToDouble(RelayGroups::computeLoad).toArray();
         int[] groupIndexes = selectGroups(loads, nodeIds.size(), maxRelayCount);
@@ -37,7 +39,10 @@ final class RelayGroups {
 
     /** An automatic isolation that joins a shard changes no relay. */
     private static double computeLoad(ShardRecord shard) {
-        long callsPerSecond = shard.isolations().stream().filter(isolation -> !isolation.automatic()).mapToLong(Isolation::callsPerSecond).sum();
+        long callsPerSecond = shard.isolations().stream()
+                .filter(isolation -> !isolation.automatic())
+                .mapToLong(Isolation::callsPerSecond)
+                .sum();
         return shard.isShared() ? Math.clamp((double) callsPerSecond / shard.nodeCallsPerSecond(), MIN_LOAD, 1) : 1;
     }
 
@@ -61,15 +66,19 @@ final class RelayGroups {
     }
 
     /** Gives each node to the group with the fewest relays of its zone for its load. A node's group depends on no later node. */
-    private static List<List<Integer>> divideNodes(List<Integer> nodeIds, NodeZones zones, double[] groupLoads, int maxRelayCount) {
-        List<List<Integer>> groups = Stream.<List<Integer>>generate(ArrayList::new).limit(groupLoads.length).toList();
+    private static List<List<Integer>> divideNodes(
+            List<Integer> nodeIds, NodeZones zones, double[] groupLoads, int maxRelayCount) {
+        List<List<Integer>> groups = Stream.<List<Integer>>generate(ArrayList::new)
+                .limit(groupLoads.length)
+                .toList();
         Map<String, int[]> countsByZone = new HashMap<>();
         for (int nodeId : nodeIds) {
             int[] counts = countsByZone.computeIfAbsent(zones.getZone(nodeId), _ -> new int[groupLoads.length]);
             IntStream.range(0, groups.size())
                     .filter(index -> groups.get(index).size() < maxRelayCount)
                     .boxed()
-                    .min(Comparator.<Integer>comparingDouble(index -> counts[index] / groupLoads[index]).thenComparingInt(index -> groups.get(index).size()))
+                    .min(Comparator.<Integer>comparingDouble(index -> counts[index] / groupLoads[index])
+                            .thenComparingInt(index -> groups.get(index).size()))
                     .ifPresent(index -> {
                         counts[index]++;
                         groups.get(index).add(nodeId);

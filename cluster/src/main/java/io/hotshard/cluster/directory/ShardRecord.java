@@ -1,7 +1,7 @@
 package io.hotshard.cluster.directory;
 
-import java.util.ArrayList;
 import io.hotshard.protocol.ShardRange;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,8 @@ public record ShardRecord(
         List<ShardRange> ranges,
         @Nullable ShardRange outgoingMove,
         boolean dedicated,
-        List<Isolation> isolations, long nodeCallsPerSecond) {
+        List<Isolation> isolations,
+        long nodeCallsPerSecond) {
     public static ShardRecord createGeneral(int shardId, ReplicaSet replicas, List<ShardRange> ranges) {
         return new ShardRecord(shardId, replicas, ranges, null, false, List.of(), 0);
     }
@@ -51,7 +52,10 @@ public record ShardRecord(
     }
 
     public @Nullable Isolation findIsolation(long partitionHash) {
-        return isolations.stream().filter(isolation -> isolation.getHash() == partitionHash).findFirst().orElse(null);
+        return isolations.stream()
+                .filter(isolation -> isolation.getHash() == partitionHash)
+                .findFirst()
+                .orElse(null);
     }
 
     public boolean isIsolatedByOperator() {
@@ -99,7 +103,14 @@ public record ShardRecord(
     }
 
     public ShardRecord withIsolations(List<Isolation> newIsolations, long newNodeCallsPerSecond) {
-        return new ShardRecord(shardId, replicas, ranges, outgoingMove, dedicated, List.copyOf(newIsolations), newIsolations.isEmpty() ? 0 : newNodeCallsPerSecond);
+        return new ShardRecord(
+                shardId,
+                replicas,
+                ranges,
+                outgoingMove,
+                dedicated,
+                List.copyOf(newIsolations),
+                newIsolations.isEmpty() ? 0 : newNodeCallsPerSecond);
     }
 
     /** Adds isolation, or replaces that of its partition. */
@@ -115,6 +126,10 @@ public record ShardRecord(
     }
 
     public ShardRecord withoutIsolation(long partitionHash) {
-        return withIsolations(isolations.stream().filter(isolation -> isolation.getHash() != partitionHash).toList(), nodeCallsPerSecond);
+        return withIsolations(
+                isolations.stream()
+                        .filter(isolation -> isolation.getHash() != partitionHash)
+                        .toList(),
+                nodeCallsPerSecond);
     }
 }

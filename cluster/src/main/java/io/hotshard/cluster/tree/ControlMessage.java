@@ -1,9 +1,9 @@
 package io.hotshard.cluster.tree;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;

@@ -41,7 +41,10 @@ public record LeaderReport(
 
         /** Returns 0 unless partition is hot. */
         public long getCallsPerSecond(String partition) {
-            return hotPartitions.stream().filter(rate -> rate.partition().equals(partition)).mapToLong(PartitionRate::callsPerSecond).sum();
+            return hotPartitions.stream()
+                    .filter(rate -> rate.partition().equals(partition))
+                    .mapToLong(PartitionRate::callsPerSecond)
+                    .sum();
         }
     }
 }

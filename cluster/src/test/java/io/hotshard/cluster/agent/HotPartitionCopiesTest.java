@@ -1,18 +1,17 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import static io.hotshard.cluster.agent.HotPartitionCopies.DELETION_DELAY_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class HotPartitionCopiesTest {
-    private static final HotPartitions HOT =
-            new HotPartitions(0, 1, List.of(new PartitionRate("event:42", 80_000)));
+    private static final HotPartitions HOT = new HotPartitions(0, 1, List.of(new PartitionRate("event:42", 80_000)));
 
     private final HotPartitionCopies copies = new HotPartitionCopies((_, _) -> true);
 

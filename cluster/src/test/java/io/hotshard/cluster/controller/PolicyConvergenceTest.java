@@ -1,14 +1,16 @@
 package io.hotshard.cluster.controller;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.PartitionRate;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import io.hotshard.cluster.directory.Isolation;
-import io.hotshard.cluster.directory.PartitionRate;
-import io.hotshard.cluster.directory.ClusterState;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+
 /** After any history of faults and commands, the policies must not keep undoing each other's changes. */
 final class PolicyConvergenceTest {
     private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 100);
@@ -18,7 +20,7 @@ final class PolicyConvergenceTest {
     private static final int SETTLE_SECONDS = 700;
 
     private static final int QUIET_SECONDS = 350;
- private static final int STEP_SECONDS = 7;
+    private static final int STEP_SECONDS = 7;
 
     static LongStream generateSeeds() {
         return LongStream.range(0, SEED_COUNT);
@@ -32,7 +34,8 @@ final class PolicyConvergenceTest {
         int generalNodeCount = random.nextInt(3, 9);
         PolicyModel model = new PolicyModel(
                 IntStream.range(0, generalNodeCount + random.nextInt(2) * random.nextInt(7))
-                        .mapToObj(nodeId -> PolicyModel.createNode(nodeId, "z" + random.nextInt(zoneCount), nodeId >= generalNodeCount))
+                        .mapToObj(nodeId -> PolicyModel.createNode(
+                                nodeId, "z" + random.nextInt(zoneCount), nodeId >= generalNodeCount))
                         .toList(),
                 random.nextInt(1, generalNodeCount + 1));
         model.awaitsNewMembers = true;
@@ -47,8 +50,11 @@ final class PolicyConvergenceTest {
         ClusterState settledState = model.state;
         model.runFor(QUIET_SECONDS, STEP_SECONDS);
 
-        assertEquals(settledState.getVersion(), model.state.getVersion(),
-                () -> "deadNodeIds=" + model.deadNodeIds + " " + model.state.getNodes() + " " + model.state.selectChanges(settledState.getVersion()));
+        assertEquals(
+                settledState.getVersion(),
+                model.state.getVersion(),
+                () -> "deadNodeIds=" + model.deadNodeIds + " " + model.state.getNodes() + " "
+                        + model.state.selectChanges(settledState.getVersion()));
     }
 
     private static void injectEvent(PolicyModel model, SplittableRandom random) {
@@ -58,14 +64,34 @@ final class PolicyConvergenceTest {
         switch (random.nextInt(10)) {
             case 0, 1 -> model.deadNodeIds.add(nodeId);
             case 2 -> model.deadNodeIds.remove(nodeId);
-            case 3, 4 -> tryCommand(model, new Command.AddNode(PolicyModel.createNode(nodeCount, "z" + random.nextInt(4), random.nextInt(4) == 0)));
+            case 3, 4 ->
+                tryCommand(
+                        model,
+                        new Command.AddNode(
+                                PolicyModel.createNode(nodeCount, "z" + random.nextInt(4), random.nextInt(4) == 0)));
             case 5 -> tryCommand(model, new Command.RemoveNode(nodeId));
-            case 6 -> tryCommand(model, random.nextBoolean() ? new Command.Isolate(partition) : new Command.EndIsolation(partition));
-            case 7 -> tryCommand(model, new Command.IsolatePartitions(
-                    IntStream.range(0, random.nextInt(1, PARTITION_COUNT)).mapToObj(id -> new PartitionRate("event:" + id, random.nextInt(1, 80_000))).toList(), 0, false, true));
+            case 6 ->
+                tryCommand(
+                        model,
+                        random.nextBoolean() ? new Command.Isolate(partition) : new Command.EndIsolation(partition));
+            case 7 ->
+                tryCommand(
+                        model,
+                        new Command.IsolatePartitions(
+                                IntStream.range(0, random.nextInt(1, PARTITION_COUNT))
+                                        .mapToObj(id -> new PartitionRate("event:" + id, random.nextInt(1, 80_000)))
+                                        .toList(),
+                                0,
+                                false,
+                                true));
             default -> {
                 model.callRatesByPartition.put(partition, random.nextLong(3_000, 150_000));
-                model.busyPercents.put(model.state.getOwner(Isolation.hashPartition(partition)).getDataNodeIds().getFirst(), 90);
+                model.busyPercents.put(
+                        model.state
+                                .getOwner(Isolation.hashPartition(partition))
+                                .getDataNodeIds()
+                                .getFirst(),
+                        90);
             }
         }
     }

@@ -1,16 +1,13 @@
 package io.hotshard.cluster.controller;
 
-import io.hotshard.cluster.directory.ReplicaSet;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.ReplicaLayout;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
+import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
@@ -18,6 +15,7 @@ import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,8 +23,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the policies against nodes that carry out every order within a second, and report what a test sets. */
@@ -40,14 +40,14 @@ final class PolicyModel {
     final Map<Integer, Long> rowBytesByShardId = new HashMap<>();
     final Map<Integer, Long> addedCallsByShardId = new HashMap<>();
     final Map<String, Long> callRatesByPartition = new TreeMap<>();
- long backgroundCallsPerSecond;
+    long backgroundCallsPerSecond;
     ToIntBiFunction<NodeRecord, String> retransmissionPermille = (_, _) -> 0;
 
     @Nullable
     String hotPartition;
 
     boolean completesChanges = true;
-    
+
     /** Whether a change completes only once its new members are live, as on real nodes. */
     boolean awaitsNewMembers;
 
@@ -56,7 +56,7 @@ final class PolicyModel {
 
     final ClusterView view = new ClusterView(ControlOptions.createDefault(NODE_MEMORY_BYTES));
     private final List<Policy> policies;
- private final Map<Integer, ReplicaSet> completedReplicasByShardId = new HashMap<>();
+    private final Map<Integer, ReplicaSet> completedReplicasByShardId = new HashMap<>();
     private RangeMap ranges;
     private long nowMs;
 
@@ -64,7 +64,7 @@ final class PolicyModel {
         state = Placement.createInitialState(nodes, shardCount, ReplicaLayout.createScattered(nodes, 3));
         ranges = state.getDirectory().getRangeMap();
         policies = Controller.createPolicies(state);
- state.getShards().forEach(shard -> completedReplicasByShardId.put(shard.shardId(), shard.replicas()));
+        state.getShards().forEach(shard -> completedReplicasByShardId.put(shard.shardId(), shard.replicas()));
     }
 
     static PolicyModel createCluster(int nodeCount, int shardCount) {
@@ -157,7 +157,9 @@ final class PolicyModel {
         ReplicaSet completed = completedReplicasByShardId.computeIfAbsent(shard.shardId(), _ -> shard.replicas());
         if (awaitsNewMembers
                 && Stream.concat(shard.getDataNodeIds().stream(), shard.replicas().arbiterNodeIds().stream())
-                        .anyMatch(nodeId -> deadNodeIds.contains(nodeId) && !completed.dataNodeIds().contains(nodeId) && !completed.arbiterNodeIds().contains(nodeId))) {
+                        .anyMatch(nodeId -> deadNodeIds.contains(nodeId)
+                                && !completed.dataNodeIds().contains(nodeId)
+                                && !completed.arbiterNodeIds().contains(nodeId))) {
             return completed.version();
         }
         completedReplicasByShardId.put(shard.shardId(), shard.replicas());
@@ -173,11 +175,13 @@ final class PolicyModel {
         }
         List<PartitionRate> hotPartitions = Stream.concat(
                         Stream.ofNullable(hotPartition).map(partition -> new PartitionRate(partition, 50_000)),
-                        callRatesByPartition.entrySet().stream().map(entry -> new PartitionRate(entry.getKey(), entry.getValue())))
+                        callRatesByPartition.entrySet().stream()
+                                .map(entry -> new PartitionRate(entry.getKey(), entry.getValue())))
                 .filter(rate -> ranges.findShardId(Isolation.hashPartition(rate.partition())) == shard.shardId())
                 .sorted(Comparator.comparingLong(PartitionRate::callsPerSecond).reversed())
                 .toList();
-        long hotCallsPerSecond = hotPartitions.stream().mapToLong(PartitionRate::callsPerSecond).sum();
+        long hotCallsPerSecond =
+                hotPartitions.stream().mapToLong(PartitionRate::callsPerSecond).sum();
         Load load = new Load(
                 rowBytesByShardId.getOrDefault(shard.shardId(), 0L),
                 hotCallsPerSecond

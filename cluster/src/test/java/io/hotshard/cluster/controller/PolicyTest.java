@@ -267,7 +267,9 @@ class PolicyTest {
         assertNull(model.state.findIsolatingShard(HASH));
 
         model.runFor(15);
-        assertEquals(List.of(new Isolation(PARTITION, true)), model.state.getOwner(HASH).isolations());
+        assertEquals(
+                List.of(new Isolation(PARTITION, true)),
+                model.state.getOwner(HASH).isolations());
         assertTrue(
                 Collections.disjoint(sourceNodeIds, model.state.getOwner(HASH).getDataNodeIds()));
         assertUnchanged(model);

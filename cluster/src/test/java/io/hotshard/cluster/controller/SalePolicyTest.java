@@ -1,24 +1,26 @@
 package io.hotshard.cluster.controller;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.PartitionRate;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
 import java.util.Optional;
-import java.util.Collections;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.hotshard.cluster.directory.Isolation;
-import io.hotshard.cluster.directory.PartitionRate;
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.cluster.directory.ZoneSpread;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
+
 /** A tour of 50 dates with 1.09 million calls/s, on 300 nodes in three zones unless a test says otherwise. */
 final class SalePolicyTest {
     private static final long CAPACITY = SalePlanner.DEFAULT_NODE_CALLS_PER_SECOND;
@@ -52,7 +54,8 @@ final class SalePolicyTest {
         assertEquals(nodeIds.size(), Set.copyOf(nodeIds).size());
         assertTrue(Collections.disjoint(nodeIds, model.state.collectNodeIds(_ -> true)));
         groups.forEach(group -> List.of("z0", "z1", "z2")
-                .forEach(zone -> assertEquals(group.size() / 3.0, new ZoneSpread(model.state, group).getNodeCount(zone), 1)));
+                .forEach(zone ->
+                        assertEquals(group.size() / 3.0, new ZoneSpread(model.state, group).getNodeCount(zone), 1)));
     }
 
     @ParameterizedTest(name = "reservedNodeCount={0}")
@@ -61,7 +64,8 @@ final class SalePolicyTest {
         PolicyModel model = createCluster(300 - reservedNodeCount, reservedNodeCount);
         long version = model.state.getVersion();
 
-        String message = assertThrows(IllegalArgumentException.class, () -> isolate(model, TOUR)).getMessage();
+        String message = assertThrows(IllegalArgumentException.class, () -> isolate(model, TOUR))
+                .getMessage();
 
         assertEquals(version, model.state.getVersion());
         int neededCount = Integer.parseInt(message.replaceFirst(".*?reserve about (\\d+) nodes.*", "$1"));
@@ -73,7 +77,8 @@ final class SalePolicyTest {
         PolicyModel model = createCluster(6, 3);
         List<PartitionRate> rates = List.of(new PartitionRate("event:1", CAPACITY + 1));
 
-        String message = assertThrows(IllegalArgumentException.class, () -> isolate(model, rates)).getMessage();
+        String message = assertThrows(IllegalArgumentException.class, () -> isolate(model, rates))
+                .getMessage();
         assertTrue(message.contains("event:1 expects callsPerSecond=210001"), message);
 
         model.applyCommand(new Command.IsolatePartitions(rates, 0, false, true));
@@ -82,9 +87,8 @@ final class SalePolicyTest {
         assertEquals(1, new SaleAssessment(model.state).listProblems().size());
     }
 
-    
-
- @Test void refusesInvalidLists() {
+    @Test
+    void refusesInvalidLists() {
         PolicyModel model = createCluster(6, 3);
         PartitionRate valid = new PartitionRate("event:1", 1);
         for (List<PartitionRate> rates : List.of(
@@ -93,7 +97,9 @@ final class SalePolicyTest {
                 List.of(valid, new PartitionRate("event", 1)),
                 List.of(valid, new PartitionRate("event:2", 0)),
                 List.of(valid, new PartitionRate("event:2", Long.MAX_VALUE)),
-                IntStream.range(0, 257).mapToObj(id -> new PartitionRate("event:" + id, 1)).toList())) {
+                IntStream.range(0, 257)
+                        .mapToObj(id -> new PartitionRate("event:" + id, 1))
+                        .toList())) {
             assertThrows(IllegalArgumentException.class, () -> isolate(model, rates), rates::toString);
         }
         assertEquals(List.of(), model.state.listIsolations());
@@ -114,7 +120,11 @@ final class SalePolicyTest {
     @Test
     void usesSmallerShardsIfThatLetsFewNodesCarryTheSale() {
         PolicyModel model = createCluster(3, 3);
-        isolate(model, IntStream.range(0, 6).mapToObj(id -> new PartitionRate("event:" + id, CAPACITY / 5)).toList());
+        isolate(
+                model,
+                IntStream.range(0, 6)
+                        .mapToObj(id -> new PartitionRate("event:" + id, CAPACITY / 5))
+                        .toList());
 
         assertEquals(3, listSharedShards(model).size());
         assertSurvivesEachZoneLoss(model);
@@ -148,7 +158,9 @@ final class SalePolicyTest {
         model.runFor(6);
 
         assertEquals(List.of("event:49", "event:50"), listMovedPartitions(before, model));
-        assertEquals(List.of(new Isolation("event:49", false)), getOwner(model, "event:49").isolations());
+        assertEquals(
+                List.of(new Isolation("event:49", false)),
+                getOwner(model, "event:49").isolations());
         assertTrue(getOwner(model, "event:50").isGeneral());
     }
 
@@ -165,7 +177,8 @@ final class SalePolicyTest {
         assertSurvivesEachZoneLoss(model);
 
         model.callRatesByPartition.clear();
-        model.callRatesByPartition.put(getOwner(model, "event:99").isolations().getFirst().partition(), 20_000L);
+        model.callRatesByPartition.put(
+                getOwner(model, "event:99").isolations().getFirst().partition(), 20_000L);
         model.runFor(140);
         assertTrue(getOwner(model, "event:99").isGeneral());
         assertEquals(TOUR.size(), model.state.listIsolations().size());
@@ -174,14 +187,22 @@ final class SalePolicyTest {
     @Test
     void separatesDatesOfOneShardThatExceedTheirRates() {
         PolicyModel model = createCluster(9, 9);
-        isolate(model, IntStream.range(0, 4).mapToObj(id -> new PartitionRate("event:" + id, 10_000)).toList());
+        isolate(
+                model,
+                IntStream.range(0, 4)
+                        .mapToObj(id -> new PartitionRate("event:" + id, 10_000))
+                        .toList());
         model.runFor(6);
         assertEquals(1, listSharedShards(model).size());
 
         IntStream.range(0, 4).forEach(id -> model.callRatesByPartition.put("event:" + id, 60_000L));
         model.runFor(10);
 
-        assertEquals(List.of(2, 2), listSharedShards(model).stream().map(shard -> shard.ranges().size()).toList());
+        assertEquals(
+                List.of(2, 2),
+                listSharedShards(model).stream()
+                        .map(shard -> shard.ranges().size())
+                        .toList());
         assertSurvivesEachZoneLoss(model);
         assertSettled(model);
     }
@@ -197,7 +218,9 @@ final class SalePolicyTest {
 
         assertEquals(replicaNodeIds, model.state.collectNodeIds(ShardRecord::isShared));
         assertEquals(relayNodeIds, listRelayNodeIds(model));
-        listSharedShards(model).forEach(shard -> assertTrue(Collections.disjoint(shard.replicas().listVoterNodeIds(), model.deadNodeIds)));
+        listSharedShards(model)
+                .forEach(shard ->
+                        assertTrue(Collections.disjoint(shard.replicas().listVoterNodeIds(), model.deadNodeIds)));
     }
 
     @ParameterizedTest(name = "replicaIndex={0}")
@@ -219,8 +242,12 @@ final class SalePolicyTest {
             for (ShardRecord shard : listSharedShards(model)) {
                 List<Integer> nodeIds = shard.getDataNodeIds();
                 assertEquals(Optional.empty(), new ZoneSpread(model.state, nodeIds).findCriticalZone());
-                boolean losesLeader = model.state.getNode(nodeIds.getFirst()).zone().equals(lostZone);
-                nodeIds.forEach(nodeId -> ratesByNodeId.merge(nodeId, shard.sumExpectedCallsPerSecond() / (losesLeader || nodeId.equals(nodeIds.getFirst()) ? 1 : 4), Long::sum));
+                boolean losesLeader =
+                        model.state.getNode(nodeIds.getFirst()).zone().equals(lostZone);
+                nodeIds.forEach(nodeId -> ratesByNodeId.merge(
+                        nodeId,
+                        shard.sumExpectedCallsPerSecond() / (losesLeader || nodeId.equals(nodeIds.getFirst()) ? 1 : 4),
+                        Long::sum));
             }
             assertTrue(Collections.max(ratesByNodeId.values()) <= CAPACITY, ratesByNodeId::toString);
         }
@@ -235,16 +262,22 @@ final class SalePolicyTest {
     private static List<String> listMovedPartitions(ClusterState before, PolicyModel model) {
         return TOUR.stream()
                 .map(PartitionRate::partition)
-                .filter(partition -> before.getOwner(Isolation.hashPartition(partition)).shardId() != getOwner(model, partition).shardId())
+                .filter(partition ->
+                        before.getOwner(Isolation.hashPartition(partition)).shardId()
+                                != getOwner(model, partition).shardId())
                 .toList();
     }
 
     private static List<List<Integer>> listRelayNodeIds(PolicyModel model) {
-        return listSharedShards(model).stream().map(shard -> model.state.getDirectory().getRelayNodeIds(shard.shardId())).toList();
+        return listSharedShards(model).stream()
+                .map(shard -> model.state.getDirectory().getRelayNodeIds(shard.shardId()))
+                .toList();
     }
 
     private static List<ShardRecord> listSharedShards(PolicyModel model) {
-        return model.state.getDataShards().stream().filter(ShardRecord::isShared).toList();
+        return model.state.getDataShards().stream()
+                .filter(ShardRecord::isShared)
+                .toList();
     }
 
     private static ShardRecord getOwner(PolicyModel model, String partition) {
@@ -265,7 +298,8 @@ final class SalePolicyTest {
     private static PolicyModel createCluster(int generalNodeCount, int reservedNodeCount) {
         PolicyModel model = new PolicyModel(
                 IntStream.range(0, generalNodeCount + reservedNodeCount)
-                        .mapToObj(nodeId -> PolicyModel.createNode(nodeId, "z" + nodeId % 3, nodeId >= generalNodeCount))
+                        .mapToObj(
+                                nodeId -> PolicyModel.createNode(nodeId, "z" + nodeId % 3, nodeId >= generalNodeCount))
                         .toList(),
                 generalNodeCount);
         model.runFor(1);

@@ -1,6 +1,5 @@
 package io.hotshard.cluster.fuzz;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import static io.hotshard.cluster.fuzz.Fuzzer.STOPPED_CLOCK;
 import static io.hotshard.cluster.fuzz.Fuzzer.fuzzDecoder;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -20,6 +19,7 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
@@ -116,7 +116,8 @@ final class ControlFuzzTest {
                 new Command.AddNode(createNode(NODE_COUNT)),
                 new Command.RemoveNode(1),
                 new Command.Isolate("event:42"),
-                new Command.IsolatePartitions(List.of(new PartitionRate("event:42", 1_000)), 0, false, false), new Command.EndIsolation("event:42"),
+                new Command.IsolatePartitions(List.of(new PartitionRate("event:42", 1_000)), 0, false, false),
+                new Command.EndIsolation("event:42"),
                 new Command.PutSetting("name", VALUE, 1));
     }
 

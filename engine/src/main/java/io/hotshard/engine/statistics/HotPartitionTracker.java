@@ -15,10 +15,9 @@ final class HotPartitionTracker {
 
     private static final long WINDOW_NS = 1_000_000_000;
     private static final int MIN_HOT_CALLS_PER_WINDOW = 1000;
-    
+
     /** As many as a shared dedicated shard can have. */
     private static final int MAX_HOT_PARTITIONS = 16;
-
 
     /** A majority of fewer samples can be chance. */
     private static final int MIN_MAJORITY_SAMPLE_COUNT = 8;

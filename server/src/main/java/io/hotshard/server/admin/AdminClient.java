@@ -1,6 +1,5 @@
 package io.hotshard.server.admin;
 
-import io.hotshard.cluster.directory.PartitionRate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.schema.SchemaLineage;
@@ -10,6 +9,7 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.recovery.RecoveryStep;
@@ -95,7 +95,7 @@ public final class AdminClient {
     /** Locates a partition such as event:42. */
     public Location locatePartition(String partition) throws IOException {
         Surveyor.Survey survey = surveyor.surveyNodes();
- ShardRecord shard = survey.state().getOwner(hashKnownPartition(survey, partition));
+        ShardRecord shard = survey.state().getOwner(hashKnownPartition(survey, partition));
         Integer leaderNodeId = new ShardAssessment(shard, survey.reports())
                 .findLeader()
                 .map(ShardStatus::nodeId)
@@ -144,15 +144,24 @@ public final class AdminClient {
      * IOException with the reason if the nodes cannot carry them, or if a partition has not arrived.
      */
     public ClusterState isolatePartitions(Command.IsolatePartitions command, Duration timeout) throws IOException {
-        List<String> partitions = command.partitions().stream().map(PartitionRate::partition).toList();
+        List<String> partitions =
+                command.partitions().stream().map(PartitionRate::partition).toList();
         requireKnownKinds(partitions);
         if (command.dryRun()) {
             return runCommand(command, _ -> true, timeout);
         }
-        ClusterState state = runCommand(command, next -> partitions.stream().map(Isolation::hashPartition).allMatch(next::isPartitionPlaced), timeout);
-        List<String> missingPartitions = partitions.stream().filter(partition -> !state.getOwner(Isolation.hashPartition(partition)).dedicated()).toList();
+        ClusterState state = runCommand(
+                command,
+                next -> partitions.stream().map(Isolation::hashPartition).allMatch(next::isPartitionPlaced),
+                timeout);
+        List<String> missingPartitions = partitions.stream()
+                .filter(partition ->
+                        !state.getOwner(Isolation.hashPartition(partition)).dedicated())
+                .toList();
         if (!missingPartitions.isEmpty()) {
-            throw new IOException("the isolation of " + missingPartitions + " was refused by a full node, or cancelled by a node failure or by another command; see 'hotshard status', and repeat it");
+            throw new IOException(
+                    "the isolation of " + missingPartitions
+                            + " was refused by a full node, or cancelled by a node failure or by another command; see 'hotshard status', and repeat it");
         }
         return state;
     }

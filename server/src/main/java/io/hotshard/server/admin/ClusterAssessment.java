@@ -1,7 +1,7 @@
 package io.hotshard.server.admin;
 
-import io.hotshard.cluster.controller.SaleLoads;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.controller.SaleLoads;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.AvoidedZone;
 import io.hotshard.cluster.directory.ClusterState;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Combines the reports of a cluster's nodes. */
 final class ClusterAssessment {
-    private static final int MAX_HOT_PARTITIONS = 256;
+    private static final int MAX_HOT_PARTITIONS = 100;
 
     private final ClusterState state;
     private final Map<Integer, NodeStatus> reportsByNodeId;
@@ -173,7 +173,10 @@ final class ClusterAssessment {
         SaleLoads loads = new SaleLoads(state);
         return state.getShards().stream()
                 .flatMap(shard -> shard.isolations().stream()
-                        .map(isolation -> new IsolationSummary(isolation.partition(), shard.shardId(), isolation.automatic(),
+                        .map(isolation -> new IsolationSummary(
+                                isolation.partition(),
+                                shard.shardId(),
+                                isolation.automatic(),
                                 shard.isShared() ? isolation.callsPerSecond() : null,
                                 shard.isShared() ? Math.round(100 * loads.computePeakLoad(shard)) : null)))
                 .toList();

@@ -190,7 +190,12 @@ public record ClusterStatus(
      * @param automatic whether the controller, and not an operator, isolated it
      * @param peakLoadPercent the expected load of the shard's busiest node after the loss of any zone
      */
-    public record IsolationSummary(String partition, int shardId, boolean automatic, @Nullable Long expectedCallsPerSecond, @Nullable Long peakLoadPercent) {}
+    public record IsolationSummary(
+            String partition,
+            int shardId,
+            boolean automatic,
+            @Nullable Long expectedCallsPerSecond,
+            @Nullable Long peakLoadPercent) {}
 
     /** One replica. caughtUp and lagEntries are the leader's view; lagEntries is null without one. */
     public record ReplicaSummary(

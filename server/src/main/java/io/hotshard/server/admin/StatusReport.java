@@ -65,7 +65,8 @@ public final class StatusReport {
                             .formatted(
                                     isolation.partition(),
                                     isolation.shardId(),
-                                    isolation.automatic() ? " (automatic)" : "", formatExpectedLoad(isolation))));
+                                    isolation.automatic() ? " (automatic)" : "",
+                                    formatExpectedLoad(isolation))));
         }
         return String.join("\n", lines);
     }
@@ -89,7 +90,8 @@ public final class StatusReport {
     private static String formatExpectedLoad(ClusterStatus.IsolationSummary isolation) {
         return isolation.expectedCallsPerSecond() == null
                 ? ""
-                : ", expects " + formatCount(isolation.expectedCallsPerSecond()) + " calls/s, peak node load " + isolation.peakLoadPercent() + "%";
+                : ", expects " + formatCount(isolation.expectedCallsPerSecond()) + " calls/s, peak node load "
+                        + isolation.peakLoadPercent() + "%";
     }
 
     private static String formatHotPartition(HotPartitionSummary hot) {

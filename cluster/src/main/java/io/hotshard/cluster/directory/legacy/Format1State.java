@@ -24,7 +24,9 @@ public record Format1State(
             @Nullable IsolatedPartition isolation) {
 
         public ShardRecord toRecord() {
-            List<Isolation> isolations = isolation == null ? List.of() : List.of(new Isolation(isolation.partition(), isolation.automatic()));
+            List<Isolation> isolations = isolation == null
+                    ? List.of()
+                    : List.of(new Isolation(isolation.partition(), isolation.automatic()));
             return new ShardRecord(shardId, replicas.toReplicaSet(), ranges, outgoingMove, dedicated, isolations, 0);
         }
     }
