@@ -154,6 +154,10 @@ public final class BenchCommand implements Subcommand {
                 && (step != null || workload.search().maxStepCount() > 1)) {
             throw new IllegalArgumentException("--changes needs a single run: give --rate, and no --step");
         }
+        if (workload.archived()) {
+            throw new IllegalArgumentException(
+                    "archived=true needs bench-scenario; with bench, start 'archive run' yourself");
+        }
         return workload;
     }
 

@@ -42,5 +42,7 @@ public enum Figure {
     MAX_WALLET_SHARD_GAP_MS,
     /** From a fault until 5 s in which each event has a paid p99 of at most 250 ms, under 0.1% refusals and no failed checkout. */
     EVENT_RECOVERY_SECONDS,
-    FEED_LAG_P99_MS
+    FEED_LAG_P99_MS,
+    /** Of one sample in each second. */
+    ARCHIVE_LAG_P99_MS
 }

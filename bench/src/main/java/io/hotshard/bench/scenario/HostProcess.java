@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The child process of a host: its node, or its generator. It ends with the host's own process. */
+/** The child process of a host: its node, its generator, or the coordinator's archive worker. It ends with the host's own process. */
 final class HostProcess implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -93,6 +93,15 @@ final class HostProcess implements AutoCloseable {
             throw new IOException("the generator ended with exitCode=" + exitCode + "; see generator.log");
         }
         return Json.MAPPER.readerForMapOf(Double.class).readValue(outputFile.toFile());
+    }
+
+    void startArchiveWorker(Path archiveDirectory) throws IOException {
+        startCommand(
+                "archive.log",
+                "archive",
+                "run",
+                "--cluster=" + context.clusterDirectory().resolve(ClusterInitializer.CLUSTER_FILE_NAME),
+                "--archive=" + archiveDirectory);
     }
 
     Duration getCpuTime() {

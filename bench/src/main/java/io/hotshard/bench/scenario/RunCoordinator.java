@@ -20,6 +20,7 @@ import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +45,7 @@ final class RunCoordinator {
     private final List<Reference.Summary> references = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
     private final List<ScenarioReport.Machine> machines = new ArrayList<>();
-    private Map<Figure, Double> feedFigures = Map.of();
+    private final Map<Figure, Double> consumerFigures = new EnumMap<>(Figure.class);
 
     RunCoordinator(
             ScenarioContext context, BarrierServer barriers, ScenarioOutput output, AdminClient admin, int runIndex) {
@@ -198,9 +199,11 @@ final class RunCoordinator {
                         generatorCount,
                         context.cluster().token(),
                         context.log());
-                ScenarioFeed feed = new ScenarioFeed(context.cluster(), plan.workload(), problems)) {
+                ScenarioFeed feed = new ScenarioFeed(context.cluster(), plan.workload(), problems);
+                ScenarioArchive archive = new ScenarioArchive(context, plan, problems)) {
             Benchmark benchmark = new Benchmark(context.cluster(), null, generators, 0, context.log());
             benchmark.addListener(supervisor);
+            benchmark.addListener(archive);
             benchmark.addListener(feed);
             FinishedRun finishedRun;
             try {
@@ -212,7 +215,8 @@ final class RunCoordinator {
             context.logEvent("Collected the results of run=" + run.name());
             Report report = finishedRun.saveReport(List.of("the audit has not finished"), Report.AuditCounts.NONE);
             context.log().print(SalesTable.formatSales(report.hotEvents(), report.walletShards()));
-            feedFigures = feed.finishMeasurement();
+            consumerFigures.putAll(archive.finishMeasurement());
+            consumerFigures.putAll(feed.finishMeasurement());
             if (plan.workload().distributedAudit()) {
                 finishedRun.saveSummary(buildSummary(finishedRun.result));
                 finishedRun.executeAudit(() -> benchmark.auditOnGenerators(finishedRun.result));
@@ -224,7 +228,7 @@ final class RunCoordinator {
     private ScenarioReport.Run buildSummary(RunResult result) {
         ReportBuilder builder = new ReportBuilder(plan, result.measurements, result.faultPeriod);
         Map<Figure, Double> figures = RunFigures.computeFigures(builder, result, run.faults(), references);
-        figures.putAll(feedFigures);
+        figures.putAll(consumerFigures);
         List<ScenarioReport.TargetResult> targets = run.targets().stream()
                 .map(target -> new ScenarioReport.TargetResult(target, target.evaluateFigures(figures)))
                 .toList();

@@ -24,6 +24,7 @@ public record Workload(
         double maxRefusedFraction,
         double announcedRateFactor,
         List<String> changeFeedTables,
+        boolean archived,
         boolean distributedAudit,
         int retrySampleSize,
         int recordedReadInterval,

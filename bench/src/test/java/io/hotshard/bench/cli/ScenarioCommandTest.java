@@ -61,6 +61,8 @@ class ScenarioCommandTest {
                 run.path("machines").findValuesAsText("role").stream().sorted().toList());
         assertTrue(run.at("/machines/3/latenciesMs/paidP99").asDouble() > 0, "the generator's latency");
         assertTrue(run.at("/machines/3/usage/busyCores").asDouble() > 0, "the generator's CPU usage");
+        assertTrue(run.path("figures").has("FEED_LAG_P99_MS"), run.toString());
+        assertTrue(run.path("figures").has("ARCHIVE_LAG_P99_MS"), run.toString());
         StringWriter svg = new StringWriter();
         JsonNode report = readOutput("sale-report.json");
         assertEquals(
@@ -147,7 +149,8 @@ class ScenarioCommandTest {
               },
               "runs": [{
                 "name": "sale", "workload": "churn", "isolate": true, "referenceSeconds": 1,
-                "set": {"phases.0.durationSeconds": 4, "restartAfterLoad": true, "fault.queuedRequestCount": 50},
+                "set": {"phases.0.durationSeconds": 4, "restartAfterLoad": true, "fault.queuedRequestCount": 50,
+                  "changeFeedTables": ["orders"], "archived": true},
                 "faults": [{"action": "KILL", "target": "HOT_LEADER", "atSeconds": 1, "durationSeconds": 0}],
                 "targets": [
                   {"figure": "ERROR_COUNT", "bound": "AT_MOST", "limit": 0},
