@@ -84,6 +84,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Stored formats across releases](design/stored-formats.md)
 - [Streams of calls, with credits](design/streams.md)
 - [Threads, sockets, batches and JVM options of a node](design/threading.md)
+- [Named, scoped tokens](design/tokens.md)
 - [Rollback, pause and appended nested fields](design/undoing-a-deploy.md)
 - [Warming up a node](design/warm-up.md)
 - [The TypeScript client and the web console](design/web-clients.md)

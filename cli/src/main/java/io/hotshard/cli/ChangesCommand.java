@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "changes",
-        description = "Streams the committed changes of tables as JSON Lines. Needs the admin token.")
+        description = "Streams the committed changes of tables as JSON Lines. Needs the scope export.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ChangesCommand extends ClusterCommand {
     private static final int OUTPUT_BUFFER_BYTES = 64 * 1024;

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "export",
-        description = "Streams a table as JSON Lines, from a backup or, with the admin token, from a cluster.")
+        description = "Streams a table as JSON Lines, from a backup or, with the scope export, from a cluster.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ExportCommand extends BaseCommand {
     private static final int BUFFER_BYTES = 64 * 1024;

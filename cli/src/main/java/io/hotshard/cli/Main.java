@@ -44,6 +44,7 @@ public final class Main {
             RestoreCommand.class,
             DeployCommand.class,
             FunctionControlCommand.class,
+            TokenCommand.class,
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,

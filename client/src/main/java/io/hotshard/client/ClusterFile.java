@@ -1,5 +1,6 @@
 package io.hotshard.client;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -84,6 +85,12 @@ public record ClusterFile(
 
     public ClusterFile(String token, @Nullable String adminToken, @Nullable String caCertificate, List<Node> nodes) {
         this(null, token, adminToken, caCertificate, nodes);
+    }
+
+    /** Returns the token for everything but ordinary calls: adminToken, or else token, whose scope can allow that too. */
+    @JsonIgnore
+    public String getPrivilegedToken() {
+        return adminToken != null ? adminToken : token;
     }
 
     /** Reads path. The message of an IOException names the file, and the key that is invalid. */

@@ -11,7 +11,6 @@ import io.hotshard.client.net.SystemClock;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -57,7 +56,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
         this.consumer = new ChangeConsumer(
                 seedAddresses,
                 cluster.clusterId(),
-                Objects.requireNonNull(cluster.adminToken()),
+                cluster.getPrivilegedToken(),
                 subscription,
                 connector,
                 SystemClock.INSTANCE,

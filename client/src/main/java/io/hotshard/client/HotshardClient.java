@@ -215,7 +215,7 @@ public final class HotshardClient implements AutoCloseable {
     }
 
     /**
-     * Passes every row of table to consumer on the calling thread, using the cluster file's adminToken. Each page is
+     * Passes every row of table to consumer on the calling thread, with {@link ClusterFile#getPrivilegedToken}. Each page is
      * a linearizable read, but the pages together are not a snapshot.
      */
     public <R extends Record> void exportTable(Table<R> table, Consumer<? super R> consumer) {
@@ -247,10 +247,15 @@ public final class HotshardClient implements AutoCloseable {
             int maxParallelRanges,
             Consumer<? super R> consumer) {
         requireBlockingAllowed();
-        String adminToken = requireAdminToken("an export");
+
         Map<Integer, String> seedAddresses = Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses));
         CoreDriver adminDriver = new CoreDriver(
-                cluster, seedAddresses, adminToken, ClientOptions.DEFAULT, eventLoop, driver.getSeenPositions());
+                cluster,
+                seedAddresses,
+                cluster.getPrivilegedToken(),
+                ClientOptions.DEFAULT,
+                eventLoop,
+                driver.getSeenPositions());
         exportDrivers.add(adminDriver);
         try {
             // Either close() finds adminDriver, or this test finds closed.
@@ -266,7 +271,7 @@ public final class HotshardClient implements AutoCloseable {
     }
 
     /**
-     * Opens a feed of the committed changes of tables, using the cluster file's adminToken. It includes every commit that
+     * Opens a feed of the committed changes of tables, with {@link ClusterFile#getPrivilegedToken}. It includes every commit that
      * follows this call.
      *
      * @throws HotshardException if the cursor cannot be continued, or if the feed does not start within the client's timeout
@@ -280,7 +285,7 @@ public final class HotshardClient implements AutoCloseable {
     public EncodedChangeFeed openEncodedChangeFeed(
             Collection<? extends Table<?>> tables, ChangeFeedOptions feedOptions, int bufferBytes) {
         requireBlockingAllowed();
-        requireAdminToken("a change feed");
+
         EncodedChangeFeed feed = new EncodedChangeFeed(
                 cluster,
                 Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses)),
@@ -299,17 +304,6 @@ public final class HotshardClient implements AutoCloseable {
             feed.close();
             throw e;
         }
-    }
-
-    private String requireAdminToken(String operation) {
-        String token = cluster.adminToken();
-        if (token == null) {
-            throw new HotshardException(
-                    ErrorCode.PERMISSION_DENIED,
-                    Outcome.NOT_APPLIED,
-                    operation + " needs adminToken in the cluster file");
-        }
-        return token;
     }
 
     /** Returns the newest directory that the client has seen, and blocks until there is one. */

@@ -117,7 +117,9 @@ final class MockNode implements AutoCloseable {
             } else if (unresponsive.get()) {
                 droppedFrameCount.incrementAndGet();
             } else if (type == FrameType.EXPORT) {
-                context.write(exportPage(frame));
+                CallError denial =
+                        new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "not the admin token");
+                context.write(token.equals(ADMIN_TOKEN) ? exportPage(frame) : ReplyFrame.refuseFrame(frame, denial));
             } else if (closeOnNextCall.getAndSet(false)) {
                 context.close();
             } else if (byteIntervalMs.get() > 0) {

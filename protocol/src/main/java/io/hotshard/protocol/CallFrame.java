@@ -62,6 +62,9 @@ public final class CallFrame {
      */
     public static final int CONFIRM_EXPIRY_FUNCTION_ID = 4;
 
+    /** Names no function. It replaces that of a call which the caller's token does not allow. */
+    public static final int DENIED_FUNCTION_ID = 5;
+
     /** With a high half of 0, the request ID of a read that polls for a watch. Relays pace such reads. */
     public static final long POLL_REQUEST_ID_LOW = 1;
 
@@ -287,6 +290,11 @@ public final class CallFrame {
         int offset = writer.getLength();
         writer.writeBytes(frame, callOffset, nextCallOffset - callOffset);
         writer.setInt(offset + CALL_ID_OFFSET, newCallId);
+    }
+
+    /** Changes the current call, in the frame's array, to one that a shard answers with PERMISSION_DENIED. */
+    public void denyCall() {
+        INT.set(frame, callOffset + FUNCTION_ID_OFFSET, DENIED_FUNCTION_ID);
     }
 
     public boolean hasNextCall() {

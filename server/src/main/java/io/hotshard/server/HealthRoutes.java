@@ -74,7 +74,7 @@ final class HealthRoutes {
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.VERDICT,
-                Access.ADMIN,
+                Access.MONITOR,
                 _ -> ownVerdict.get().thenApply(ApiResponse::createJson));
     }
 

@@ -26,7 +26,7 @@ final class NodeListRoute {
         router.addRoute(
                 HttpMethod.GET,
                 "/v1/nodes",
-                Access.APPLICATION,
+                Access.ANY_TOKEN,
                 _ -> CompletableFuture.supplyAsync(() -> createResponse(clusterState.get())));
     }
 

@@ -7,6 +7,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.server.admin.AdminPaths;
@@ -59,9 +60,9 @@ public final class OperatorRoutes {
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,
-                Access.ADMIN,
+                Access.MONITOR,
                 _ -> node.collectStatus().thenApplyAsync(ApiResponse::createJson));
-        router.addRoute(HttpMethod.GET, AdminPaths.CLUSTER_STATE, Access.ADMIN, _ -> getClusterState());
+        router.addRoute(HttpMethod.GET, AdminPaths.CLUSTER_STATE, Access.MONITOR, _ -> getClusterState());
         router.addRoute(HttpMethod.POST, AdminPaths.COMMANDS, Access.ADMIN, this::submitCommand);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
         router.addRoute(HttpMethod.POST, AdminPaths.ADOPT_VOTERS, Access.ADMIN, this::adoptVoters);
@@ -87,6 +88,12 @@ public final class OperatorRoutes {
                 .findFirst()
                 .orElseThrow(() -> new InvalidArgumentException("the path names no known command"));
         Command command = (Command) RecordJson.parseRecord(type.asSubclass(Record.class), request.body());
+        if (command instanceof Command.PutSetting setting) {
+            LOGGER.info(
+                    "token={} changes setting={}",
+                    request.token().name(),
+                    LogText.escapeControlCharacters(setting.name()));
+        }
         return node.submitCommand(command).thenApply(version -> ApiResponse.createJson(Map.of("version", version)));
     }
 

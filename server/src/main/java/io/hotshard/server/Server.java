@@ -2,6 +2,7 @@ package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.replication.ReplicaStatus;
+import io.hotshard.server.access.PeerTokenFetcher;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.application.QuarantineExchange;
@@ -61,6 +62,7 @@ public final class Server implements AutoCloseable {
     private final HealthRoutes health;
     private final ForwardingClients forwardingClients;
     private final HttpRouter router;
+    private final PeerTokenFetcher tokenFetcher;
 
     private Server(
             NodeConfig config,
@@ -70,10 +72,6 @@ public final class Server implements AutoCloseable {
             @Nullable NodeTls tls)
             throws IOException {
         this.data = data;
-        this.router = new HttpRouter(
-                config.getIdentity(),
-                config.credentials().applicationToken(),
-                config.credentials().adminToken());
         this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.applications = applications;
         this.quarantines = new QuarantineExchange(data.getPath().resolve("quarantines.json"), cluster, config.nodeId());
@@ -81,6 +79,8 @@ public final class Server implements AutoCloseable {
                 config, applications.getEngineApplication(), tls, data.getPath().resolve("warm-up"));
         this.node = Node.startNode(
                 "node-" + config.nodeId(), config, applications.getEngineCatalog(), data, tls, warmUps::isFirstPending);
+        this.router = new HttpRouter(config.getIdentity(), node.getTokens());
+        this.tokenFetcher = new PeerTokenFetcher(node.getTokens(), applications.createStartPeers());
         this.health = new HealthRoutes(node, new AdminClient(cluster), console::getVerdict);
         this.forwardingClients = new ForwardingClients(node, cluster);
     }
@@ -103,6 +103,7 @@ public final class Server implements AutoCloseable {
                     config.cluster().id(),
                     tls == null ? null : directory.readCertificateExpiry(),
                     config.getIntSetting(Setting.FAULT_INJECTION) == 1);
+            server.tokenFetcher.startFetching();
             server.quarantines.startReporting(server.node::getClusterState, applications::getEngineCatalog);
             server.warmUps.startFirst(server::isLoadingReplicas);
             applications.followDeployments(
@@ -145,6 +146,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        tokenFetcher.close();
         applications.close();
         warmUps.cancelAndWait();
         forwardingClients.close();
@@ -186,6 +188,7 @@ public final class Server implements AutoCloseable {
         new FaultRoutes(node, allowsFaultInjection).addTo(router);
         console.addTo(router);
         health.addTo(router);
+        tokenFetcher.addTo(router);
         node.bindHttpPort(router);
     }
 

@@ -7,10 +7,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.client.ChangeFeed;
+import io.hotshard.client.ChangeFeedOptions;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.CallFlags;
@@ -21,22 +29,34 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.server.access.Scope;
+import io.hotshard.server.access.TokenManager;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.http.Access;
+import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.Tables;
+import io.hotshard.ticketing.TransferFundsRequest;
 import io.hotshard.ticketing.WalletRequest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the table of docs/operations.md, "Security": the credential that each frame and each route needs. */
@@ -45,15 +65,36 @@ final class AccessTest {
             FrameType.CALLS, FrameType.RELAY, FrameType.DIRECTORY_REQUEST, FrameType.EXPORT, FrameType.CHANGES);
     private static final String PUBLIC_ROUTES =
             "(GET|HEAD) (/metrics|/health(/live|/ready)?|/console(/[a-z-]+\\.(css|js|svg))?)";
-    private static final String APPLICATION_ROUTES =
-            "POST /v1/functions/?|(GET|HEAD) /v1/(openapi\\.json|nodes|watch/|console/snapshot)";
+    /** The routes that each scope other than admin can use, besides the public ones and /v1/nodes. */
+    private static final Map<Scope, String> ROUTES_BY_SCOPE = Map.of(
+            Scope.MONITOR, "GET /v1/(console/snapshot|admin/(status|verdict|cluster-state))",
+            Scope.READ, "POST /v1/functions/?|GET /v1/(openapi\\.json|watch/)",
+            Scope.WRITE, "POST /v1/functions/?|GET /v1/(openapi\\.json|watch/|console/snapshot)",
+            Scope.EXPORT,
+                    "POST /v1/admin/(changes|backup/)|GET /v1/admin/(status|verdict|cluster-state|application/(parts/|activated-history))",
+            Scope.ADMIN, ".*");
 
+    private static final Map<Scope, String> secretsByScope = new EnumMap<>(Scope.class);
+    private static String depositSecret;
+    private static String ordersSecret;
     private static TestCluster cluster;
     private static List<String> tokens;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of()).startAllNodes();
+        cluster =
+                new TestCluster(directory, 1, Transport.LOOPBACK, Map.of("controlPollIntervalMs", 50L)).startAllNodes();
+        TokenManager manager = new TokenManager(cluster.file);
+        for (Scope scope : Scope.values()) {
+            secretsByScope.put(
+                    scope,
+                    manager.createToken(scope + "-test", scope, List.of(), List.of())
+                            .secret());
+        }
+        depositSecret = manager.createToken("deposits", Scope.WRITE, List.of("depositFunds"), List.of())
+                .secret();
+        ordersSecret = manager.createToken("orders", Scope.EXPORT, List.of(), List.of("orders"))
+                .secret();
         tokens = List.of(cluster.file.token(), cluster.file.adminToken());
     }
 
@@ -130,7 +171,7 @@ final class AccessTest {
     @Test
     void refusesEveryOtherFrameTypeOfAClient() throws IOException {
         for (FrameType type : EnumSet.complementOf(EnumSet.copyOf(CLIENT_FRAME_TYPES))) {
-            for (String token : tokens) {
+            for (String token : secretsByScope.values()) {
                 try (FrameSocket socket = FrameSocket.connectClient(cluster.file, token)) {
                     socket.sendFrame(FrameSocket.createEmptyFrame(type, DirectoryShard.SHARD_ID));
                     socket.assertClosedWithError(ErrorCode.INVALID_ARGUMENT, "type=" + type);
@@ -160,25 +201,187 @@ final class AccessTest {
         }
     }
 
-    /** A new route needs the admin token unless this test and the manual list it. */
+    /** A new route needs the scope admin unless this test and the manual list it. */
     @Test
-    void requiresTheListedTokenOnEveryRoute() throws IOException {
+    void requiresTheListedScopeOnEveryRoute() throws IOException {
         String nodeSecret =
-                cluster.getNodeDirectory(0).readConfig().credentials().nodeSecret();
-        for (Map.Entry<String, Access> entry :
-                cluster.getServer(0).getHttpRouter().getAccessByRoute().entrySet()) {
-            String route = entry.getKey();
-            Access expected = route.matches(PUBLIC_ROUTES)
-                    ? Access.PUBLIC
-                    : route.matches(APPLICATION_ROUTES) ? Access.APPLICATION : Access.ADMIN;
-            assertEquals(expected, entry.getValue(), route);
-            if (!route.startsWith("HEAD")) {
-                assertEquals(expected != Access.PUBLIC, sendRequest(nodeSecret, route) == 401, route);
-                int statusCode = sendRequest(cluster.file.token(), route);
-                assertEquals(expected == Access.ADMIN, statusCode == 403, route);
-                assertNotEquals(401, statusCode, route);
+                cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret();
+        for (String route :
+                cluster.getServer(0).getHttpRouter().getAccessByRoute().keySet()) {
+            if (route.startsWith("HEAD")) {
+                Map<String, Access> accessByRoute =
+                        cluster.getServer(0).getHttpRouter().getAccessByRoute();
+                assertEquals(accessByRoute.get(route.replace("HEAD", "GET")), accessByRoute.get(route), route);
+                continue;
+            }
+            boolean isPublic = route.matches(PUBLIC_ROUTES);
+            assertEquals(!isPublic, sendRequest(nodeSecret, route) == 401, route);
+            for (Scope scope : Scope.values()) {
+                boolean isAllowed =
+                        isPublic || route.equals("GET /v1/nodes") || route.matches(ROUTES_BY_SCOPE.get(scope));
+                int statusCode = sendRequest(secretsByScope.get(scope), route);
+                assertEquals(!isAllowed, statusCode == 403, scope + " " + route);
+                assertNotEquals(401, statusCode, scope + " " + route);
             }
         }
+    }
+
+    @Test
+    void allowsEachFrameOnlyToItsScopesDirectlyAndThroughRelay() throws IOException {
+        assertAllowedOnlyTo(() -> createCall(0, Functions.GET_WALLET, new WalletRequest(1)), "read write admin");
+        assertAllowedOnlyTo(
+                () -> createCall(0, Functions.DEPOSIT_FUNDS, new DepositRequest(1, 1)), "write admin deposits");
+        assertAllowedOnlyTo(
+                () -> createCall(0, Functions.TRANSFER_FUNDS, new TransferFundsRequest(1, 2, 1)), "write admin");
+        assertAllowedOnlyTo(() -> createMalformedBulkCall(), "admin");
+        assertAllowedOnlyTo(() -> createExport(0, Tables.WALLETS.getId()), "export admin");
+        assertAllowedOnlyTo(() -> createExport(0, Tables.ORDERS.getId()), "export admin orders");
+    }
+
+    @Test
+    void allowsChangeFeedOnlyForTablesOfToken() {
+        for (Map.Entry<String, String> token : listSecretsByName().entrySet()) {
+            for (Table<?> table : List.of(Tables.WALLETS, Tables.ORDERS)) {
+                boolean isAllowed = List.of("export", "admin", table.getName()).contains(token.getKey());
+                try (HotshardClient client = connectClient(token.getValue())) {
+                    ErrorCode code = findErrorCode(() -> {
+                        try (ChangeFeed feed = client.openChangeFeed(
+                                List.of(Tables.ORDERS, table),
+                                ChangeFeedOptions.DEFAULT.withSnapshot().withExitWhenIdle())) {
+                            feed.readPage(TestCluster.TIMEOUT);
+                        }
+                    });
+                    assertEquals(isAllowed ? null : ErrorCode.PERMISSION_DENIED, code, token.getKey() + " " + table);
+                }
+            }
+        }
+    }
+
+    /** The calls share frames, and the identical reads can merge. */
+    @Test
+    void deniesOnlyForbiddenCallsOfJavaClient() {
+        try (HotshardClient reader = connectClient(secretsByScope.get(Scope.READ));
+                HotshardClient depositor = connectClient(depositSecret)) {
+            List<CompletableFuture<?>> allowedCalls = new ArrayList<>();
+            List<CompletableFuture<?>> deniedCalls = new ArrayList<>();
+            for (int index = 0; index < 200; index++) {
+                allowedCalls.add(reader.callAsync(Functions.GET_WALLET, new WalletRequest(77)));
+                deniedCalls.add(reader.callAsync(Functions.DEPOSIT_FUNDS, new DepositRequest(77, 1000)));
+                deniedCalls.add(reader.cancelRequestAsync(
+                        Functions.DEPOSIT_FUNDS, new DepositRequest(77, 1), RequestId.generate()));
+                deniedCalls.add(depositor.callAsync(Functions.GET_WALLET, new WalletRequest(77)));
+                allowedCalls.add(depositor.callAsync(Functions.DEPOSIT_FUNDS, new DepositRequest(77, 1)));
+            }
+
+            allowedCalls.forEach(CompletableFuture::join);
+            deniedCalls.forEach(call -> assertEquals(ErrorCode.PERMISSION_DENIED, findErrorCode(call::join)));
+            assertEquals(
+                    200,
+                    reader.call(Functions.GET_WALLET, new WalletRequest(77))
+                            .getValue()
+                            .balanceCents());
+        }
+    }
+
+    @Test
+    void deniesOnlyForbiddenCallsOfHttpBatch() throws IOException {
+        String batch = """
+                [{"function": "getWallet", "arguments": {"fanId": 5}},
+                 {"function": "depositFunds", "requestId": "%s", "arguments": {"fanId": 5, "amountCents": 1}},
+                 {"function": "transferFunds", "requestId": "%s", "cancel": true, "arguments": {}}]""".formatted(RequestId.generate(), RequestId.generate());
+
+        assertEquals(List.of(1, 2), listDeniedIndexes(secretsByScope.get(Scope.READ), batch));
+        assertEquals(List.of(0, 2), listDeniedIndexes(depositSecret, batch));
+        assertEquals(List.of(), listDeniedIndexes(secretsByScope.get(Scope.WRITE), batch));
+    }
+
+    @Test
+    void deniesWatchOfFunctionOutsideToken() throws IOException {
+        assertEquals(403, sendRequest(depositSecret, "GET /v1/watch/getWallet"));
+        assertEquals(400, sendRequest(secretsByScope.get(Scope.READ), "GET /v1/watch/getWallet"));
+    }
+
+    @Test
+    void allowsExportTokenNoRestoreAndNoOtherTable() throws IOException {
+        String exportSecret = secretsByScope.get(Scope.EXPORT);
+        String changes = "{\"tables\": [\"%s\"], \"exitWhenIdle\": true}";
+
+        assertEquals(
+                200,
+                postBody(exportSecret, AdminPaths.BACKUP + 0, new BackupMessage.GetBarrier().encodeMessage())
+                        .statusCode());
+        assertEquals(
+                403,
+                postBody(exportSecret, AdminPaths.BACKUP + 0, new BackupMessage.BeginRestore(1).encodeMessage())
+                        .statusCode());
+        assertEquals(
+                403,
+                postBody(ordersSecret, AdminPaths.BACKUP + 0, new BackupMessage.OpenSession(1).encodeMessage())
+                        .statusCode());
+        assertEquals(
+                200,
+                postBody(
+                                ordersSecret,
+                                AdminPaths.CHANGES,
+                                changes.formatted("orders").getBytes(StandardCharsets.UTF_8))
+                        .statusCode());
+        assertEquals(
+                403,
+                postBody(
+                                ordersSecret,
+                                AdminPaths.CHANGES,
+                                changes.formatted("wallets").getBytes(StandardCharsets.UTF_8))
+                        .statusCode());
+    }
+
+    private static Map<String, String> listSecretsByName() {
+        Map<String, String> secretsByName = new TreeMap<>(Map.of("deposits", depositSecret, "orders", ordersSecret));
+        secretsByScope.forEach((scope, secret) -> secretsByName.put(scope.toString(), secret));
+        return secretsByName;
+    }
+
+    private static void assertAllowedOnlyTo(Supplier<byte[]> frameFactory, String allowedNames) throws IOException {
+        for (Map.Entry<String, String> token : listSecretsByName().entrySet()) {
+            boolean isDenied = !List.of(allowedNames.split(" ")).contains(token.getKey());
+            String subject = token.getKey() + " in the frame for " + allowedNames;
+            assertEquals(
+                    isDenied, sendFrame(token.getValue(), frameFactory.get()) == ErrorCode.PERMISSION_DENIED, subject);
+            assertEquals(
+                    isDenied,
+                    sendThroughRelay(token.getValue(), frameFactory.get()) == ErrorCode.PERMISSION_DENIED,
+                    subject);
+        }
+    }
+
+    private static HotshardClient connectClient(String secret) {
+        return HotshardClient.connect(
+                new ClusterFile(secret, null, null, cluster.file.nodes()),
+                ClientOptions.DEFAULT.withTimeout(TestCluster.TIMEOUT));
+    }
+
+    private static ErrorCode findErrorCode(Executable action) {
+        try {
+            action.execute();
+            return null;
+        } catch (Throwable e) {
+            return ((HotshardException) (e instanceof CompletionException ? e.getCause() : e)).getErrorCode();
+        }
+    }
+
+    private static List<Integer> listDeniedIndexes(String secret, String batch) throws IOException {
+        return postBody(secret, "/v1/functions", batch.getBytes(StandardCharsets.UTF_8))
+                .requireOk()
+                .getText()
+                .lines()
+                .filter(line -> line.contains("PERMISSION_DENIED"))
+                .map(line -> Integer.valueOf(line.replaceFirst("\\{\"index\":([0-9]+).*", "$1")))
+                .sorted()
+                .toList();
+    }
+
+    private static NodeHttpClient.Response postBody(String secret, String path, byte[] body) throws IOException {
+        return new NodeHttpClient(cluster.file, secret, TestCluster.TIMEOUT)
+                .sendPost(cluster.file.getNode(0), path, Map.of(), "application/json", body);
     }
 
     private static int sendRequest(String token, String route) throws IOException {

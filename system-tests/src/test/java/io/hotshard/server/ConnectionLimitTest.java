@@ -34,7 +34,7 @@ final class ConnectionLimitTest {
             // The node's own client, which forwards HTTP calls, takes the first connection.
             cluster.admin.waitForStatus(_ -> countClients(cluster) == 1, TestCluster.TIMEOUT);
             String nodeSecret =
-                    cluster.getNodeDirectory(0).readConfig().credentials().nodeSecret();
+                    cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret();
             try (FrameSocket _ = FrameSocket.connectClient(cluster.file, cluster.file.token());
                     FrameSocket secondClient = new FrameSocket(cluster.file);
                     FrameSocket peer = new FrameSocket(cluster.file)) {

@@ -78,7 +78,7 @@ final class ConnectionTest {
     @Test
     void refusesUnknownTokenAndNodeSecretAsClientToken() throws IOException {
         String nodeSecret =
-                cluster.getNodeDirectory(0).readConfig().credentials().nodeSecret();
+                cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret();
         for (String token : List.of("", "wrong", nodeSecret)) {
             try (FrameSocket socket = new FrameSocket(cluster.file)) {
                 socket.sendFrame(FrameSocket.createClientHello(token));

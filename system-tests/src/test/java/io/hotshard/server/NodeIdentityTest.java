@@ -104,7 +104,7 @@ final class NodeIdentityTest {
             throws IOException {
         NodeConfig config = cluster.getNodeDirectory(1).readConfig();
         try (FrameSocket socket = new FrameSocket(cluster.file)) {
-            socket.sendFrame(new Hello(target, 1, 7, false, config.credentials().nodeSecret()).encodeFrame());
+            socket.sendFrame(new Hello(target, 1, 7, false, config.credentials().getNodeSecret()).encodeFrame());
             socket.assertClosedWithError(ErrorCode.UNAVAILABLE, expectedText);
         }
     }

@@ -81,7 +81,7 @@ final class RemovedNodeProbeTest {
                 try (FrameSocket socket = new FrameSocket(listener.accept())) {
                     Hello request = Hello.decodeFrame(socket.receiveFrame());
                     assertEquals(0, request.target().nodeId());
-                    assertNotEquals(config.credentials().nodeSecret(), request.token());
+                    assertNotEquals(config.credentials().getNodeSecret(), request.token());
                     NodeIdentity sender = new NodeIdentity(cluster.file.clusterId(), request.nodeId());
                     socket.sendFrame(new Hello(sender, 0, request.processId(), true, request.token()).encodeFrame());
                 }

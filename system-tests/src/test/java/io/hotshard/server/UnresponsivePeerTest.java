@@ -31,7 +31,7 @@ final class UnresponsivePeerTest {
                 try (FrameSocket socket = new FrameSocket(connection)) {
                     NodeIdentity dialer = new NodeIdentity(cluster.file.clusterId(), 0);
                     socket.sendFrame(
-                            new Hello(dialer, 1, 7, false, config.credentials().nodeSecret()).encodeFrame());
+                            new Hello(dialer, 1, 7, false, config.credentials().getNodeSecret()).encodeFrame());
 
                     assertTimeoutPreemptively(
                             TestCluster.TIMEOUT,

@@ -137,7 +137,7 @@ public final class FrameRouter {
         }
         return Frames.getType(frame) == FrameType.CALLS || connection.isAdministrator()
                 ? null
-                : "an export or a change feed requires the admin token";
+                : "an export or a change feed requires a token with the scope export or admin";
     }
 
     private void routeClientInput(

@@ -71,6 +71,9 @@ final class CallDecoder {
             return deferRefusal(catalog, call, frame, ErrorCode.PERMISSION_DENIED, message);
         }
         if (function == null || function.isInternal() || call.hasFlag(CallFlags.LOOKUP)) {
+            if (call.getFunctionId() == CallFrame.DENIED_FUNCTION_ID) {
+                return refuseCall(call, ErrorCode.PERMISSION_DENIED, "the token does not allow this function");
+            }
             String message = "no function has functionId=" + call.getFunctionId();
             return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
         }

@@ -21,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ public final class AdminClient {
     }
 
     public AdminClient(ClusterFile cluster, Duration requestTimeout) {
-        String token = Objects.requireNonNullElse(cluster.adminToken(), cluster.token());
+        String token = cluster.getPrivilegedToken();
         this.http = new NodeHttpClient(cluster, token, requestTimeout);
         this.commandHttp = new NodeHttpClient(cluster, token, COMMAND_TIMEOUT);
         this.surveyor = new Surveyor(cluster, http);

@@ -1,11 +1,15 @@
 package io.hotshard.server.admin;
 
-/** The HTTP paths that require the admin token. Each addresses the node that receives it. */
+/** The HTTP paths for operators. Each addresses the node that receives it. */
 public final class AdminPaths {
+    public static final String PREFIX = "/v1/admin/";
     public static final String STATUS = "/v1/admin/status";
     public static final String CHANGES = "/v1/admin/changes";
     public static final String VERDICT = "/v1/admin/verdict";
     public static final String CLUSTER_STATE = "/v1/admin/cluster-state";
+    /** Answers 200 if the node knows that the tokens are those of init, and otherwise 409. */
+    public static final String INITIAL_TOKENS = "/v1/admin/initial-tokens";
+
     /** Followed by the name of a command's type. The node forwards the command to the controller. */
     public static final String COMMANDS = "/v1/admin/commands/";
 

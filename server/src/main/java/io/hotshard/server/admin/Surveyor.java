@@ -173,7 +173,7 @@ final class Surveyor {
                     ErrorCode.PERMISSION_DENIED,
                     Outcome.NOT_APPLIED,
                     cluster.adminToken() == null
-                            ? "the cluster is running, but this command needs adminToken; use cluster.json, not client.json"
+                            ? "the cluster is running, but this command needs adminToken, or a token of another scope; use cluster.json, not client.json"
                             : "the cluster is running, but refuses the cluster file's adminToken");
         }
         while (true) {

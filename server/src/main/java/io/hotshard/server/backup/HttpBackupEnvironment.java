@@ -14,7 +14,6 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Objects;
 
 /** Reaches a running cluster through the {@link BackupRoute} of its nodes. */
 public final class HttpBackupEnvironment implements BackupEnvironment {
@@ -27,8 +26,7 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
 
     HttpBackupEnvironment(ClusterFile cluster, Duration replyTimeout) {
         this.admin = new AdminClient(cluster);
-        this.http = new NodeHttpClient(
-                cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), replyTimeout);
+        this.http = new NodeHttpClient(cluster, cluster.getPrivilegedToken(), replyTimeout);
     }
 
     @Override

@@ -1,46 +1,86 @@
 package io.hotshard.server.config;
 
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
-/** The three secrets of a cluster. Each grants one role, and the admin token also calls functions. */
-public record Credentials(String applicationToken, String adminToken, String nodeSecret) {
+/**
+ * The secrets in node.json.
+ *
+ * @param applicationToken the first secret of the token "application"
+ * @param adminToken the first secret of the token "admin"
+ * @param nodeSecrets a node presents the first, and accepts all
+ * @param nodeSecret a released node.json has this instead of nodeSecrets; null after construction
+ */
+public record Credentials(
+        String applicationToken,
+        String adminToken,
+        List<String> nodeSecrets,
+        @Nullable String nodeSecret) {
+    private static final String MAC_ALGORITHM = "HmacSHA256";
     private static final int SECRET_BYTES = 24;
     private static final int MIN_SECRET_LENGTH = 16;
     private static final int MAX_SECRET_LENGTH = 256;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public Credentials {
-        long validCount = Stream.of(applicationToken, adminToken, nodeSecret)
+        if ((nodeSecrets == null) == (nodeSecret == null) || (nodeSecrets != null && nodeSecrets.isEmpty())) {
+            throw new ConfigurationException("give nodeSecrets with at least one secret, and no nodeSecret beside it");
+        }
+        nodeSecrets = nodeSecret == null ? nodeSecrets : List.of(nodeSecret);
+        nodeSecret = null;
+        long validCount = Stream.concat(Stream.of(applicationToken, adminToken), nodeSecrets.stream())
                 .filter(secret ->
                         secret != null && secret.length() >= MIN_SECRET_LENGTH && secret.length() <= MAX_SECRET_LENGTH)
                 .filter(secret -> secret.chars().noneMatch(Character::isISOControl))
                 .distinct()
                 .count();
-        if (validCount != 3) {
-            throw new ConfigurationException("applicationToken, adminToken and nodeSecret must be three different"
+        if (validCount != 2 + nodeSecrets.size()) {
+            throw new ConfigurationException("applicationToken, adminToken and nodeSecrets must be different"
                     + " strings of " + MIN_SECRET_LENGTH + " to " + MAX_SECRET_LENGTH
                     + " characters, without a control character");
         }
     }
 
     public static Credentials generateCredentials() {
-        return new Credentials(generateSecret(), generateSecret(), generateSecret());
+        return new Credentials(generateSecret(), generateSecret(), List.of(generateSecret()), null);
     }
 
-    public boolean isApplicationToken(String token) {
-        return equalsInConstantTime(token, applicationToken);
-    }
-
-    public boolean isAdminToken(String token) {
-        return equalsInConstantTime(token, adminToken);
+    /** Returns the secret that this node presents. */
+    public String getNodeSecret() {
+        return nodeSecrets.getFirst();
     }
 
     public boolean isNodeSecret(String token) {
-        return equalsInConstantTime(token, nodeSecret);
+        return nodeSecrets.stream().anyMatch(secret -> equalsInConstantTime(token, secret));
+    }
+
+    /** Returns the token with which a node that presents secret forwards HTTP calls. No command revokes it. */
+    public String deriveForwardingToken(String secret) {
+        return computeCode(secret, ("forwarding " + applicationToken).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Does the same for its other requests to its peers, which need the scope admin. */
+    public String derivePeerToken(String secret) {
+        return computeCode(secret, ("peer " + adminToken).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns a message authentication code in hexadecimal digits. */
+    public static String computeCode(String secret, byte[] message) {
+        try {
+            Mac mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
+            return HexFormat.of().formatHex(mac.doFinal(message));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(MAC_ALGORITHM + " is unavailable", e);
+        }
     }
 
     @Override
@@ -48,7 +88,7 @@ public record Credentials(String applicationToken, String adminToken, String nod
         return "Credentials[redacted]";
     }
 
-    private static String generateSecret() {
+    public static String generateSecret() {
         byte[] secret = new byte[SECRET_BYTES];
         RANDOM.nextBytes(secret);
         return HexFormat.of().formatHex(secret);

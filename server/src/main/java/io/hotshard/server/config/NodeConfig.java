@@ -81,9 +81,15 @@ public record NodeConfig(
                 newAddress);
     }
 
-    /** Returns a cluster file that lists this node and the initial nodes. */
+    /** Returns the cluster file with which this node calls the cluster. It lists this node and the initial nodes. */
     public ClusterFile createClusterFile(@Nullable String caCertificate) {
-        ClusterFile initial = cluster.createClusterFile(credentials, caCertificate);
+        String secret = credentials.getNodeSecret();
+        ClusterFile initial = new ClusterFile(
+                cluster.id(),
+                credentials.deriveForwardingToken(secret),
+                credentials.derivePeerToken(secret),
+                caCertificate,
+                cluster.createClusterFile(credentials, caCertificate).nodes());
         return address == null
                 ? initial
                 : initial.withNode(new ClusterFile.Node(

@@ -60,7 +60,7 @@ public final class ConsoleRoutes {
         router.addRoute(
                 HttpMethod.GET,
                 "/v1/console/snapshot",
-                Access.APPLICATION,
+                Access.CONSOLE,
                 _ -> snapshots.getResult().thenApplyAsync(ConsoleRoutes::createResponse));
         addFile(router, PATH, "index.html", "text/html");
         addFile(router, PATH + "/console.css", "console.css", "text/css");

@@ -163,6 +163,11 @@ public final class ApplicationHost implements AutoCloseable {
         return current.frontEndSchemas();
     }
 
+    /** Returns a client of the other nodes, with a timeout that is short enough for a node's start. */
+    public ApplicationPeers createStartPeers() {
+        return new ApplicationPeers(initialCluster, this::listPeers, START_TIMEOUT);
+    }
+
     public void addRoutes(HttpRouter router) {
         new ApplicationRoutes(files, store, legacyReport).addTo(router);
     }
@@ -202,9 +207,7 @@ public final class ApplicationHost implements AutoCloseable {
     /** A node that has missed a deploy would otherwise warm up, and offer over HTTP, the replaced version. */
     private void readDeploymentOfPeers() {
         try {
-            new ApplicationPeers(initialCluster, this::listPeers, START_TIMEOUT)
-                    .fetchDeployments()
-                    .forEach(agent::receiveDeployment);
+            createStartPeers().fetchDeployments().forEach(agent::receiveDeployment);
         } catch (IOException e) {
             LOGGER.debug("No peer has a copy of the deployment", e);
         }

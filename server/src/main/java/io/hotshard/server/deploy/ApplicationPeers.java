@@ -7,7 +7,10 @@ import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Documents;
 import io.hotshard.cluster.deployment.Release;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.legacy.LegacyNodeReport;
 import java.io.IOException;
@@ -17,7 +20,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -26,7 +28,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The client of {@link ApplicationRoutes}, for the deploy command and for a node that lacks a file. */
-final class ApplicationPeers {
+public final class ApplicationPeers {
     /** Enough that one is likely to be up. A node that misses a part fetches it from the others. */
     private static final int SAMPLE_SIZE = 8;
 
@@ -46,8 +48,7 @@ final class ApplicationPeers {
 
     ApplicationPeers(ClusterFile cluster, PeerNodes nodes, Duration timeout) {
         this.nodes = nodes;
-        String token = Objects.requireNonNullElse(cluster.adminToken(), cluster.token());
-        this.http = new NodeHttpClient(cluster, token, timeout);
+        this.http = new NodeHttpClient(cluster, cluster.getPrivilegedToken(), timeout);
     }
 
     /** Creates the client of a command, which asks the cluster's current nodes. */
@@ -57,6 +58,23 @@ final class ApplicationPeers {
 
     boolean hasNodes() throws IOException {
         return !nodes.listNodes().isEmpty();
+    }
+
+    /** Sends a GET request to every node, and returns the status codes of those that answer. */
+    public List<Integer> fetchStatusCodes(String path) throws IOException {
+        return askSample(Integer.MAX_VALUE, node -> http.sendGet(node, path).statusCode());
+    }
+
+    public int countNodes() throws IOException {
+        return nodes.listNodes().size();
+    }
+
+    /** Returns the cluster states of those of sampleSize nodes that answer. */
+    public List<ClusterState> fetchClusterStates(int sampleSize) throws IOException {
+        return askSample(
+                sampleSize,
+                node -> ClusterState.EMPTY.applyDelta(
+                        StateDelta.decodeBytes(fetchBody(node, AdminPaths.CLUSTER_STATE))));
     }
 
     /** Returns the copies of the directory's deployment that a sample of the nodes has. */

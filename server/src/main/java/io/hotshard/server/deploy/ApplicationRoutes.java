@@ -35,7 +35,7 @@ record ApplicationRoutes(
         router.addRoute(
                 HttpMethod.GET,
                 ACTIVATED_HISTORY_PATH,
-                Access.ADMIN,
+                Access.EXPORT,
                 _ -> respondOffLoop(() -> createResponse(store.getState().activatedHistory())));
         if (legacyReport != null) {
             router.addRoute(
@@ -47,7 +47,7 @@ record ApplicationRoutes(
         router.addRoute(
                 HttpMethod.GET,
                 PARTS_PATH,
-                Access.ADMIN,
+                Access.EXPORT,
                 request -> respondOffLoop(() -> readPart(request.pathSuffix())));
         router.addRoute(
                 HttpMethod.POST, UPLOAD_PATH, Access.ADMIN, request -> respondOffLoop(() -> storePart(request.body())));

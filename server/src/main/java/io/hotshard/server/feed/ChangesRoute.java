@@ -58,13 +58,19 @@ public final class ChangesRoute {
         router.addRoute(
                 HttpMethod.POST,
                 AdminPaths.CHANGES,
-                Access.ADMIN,
+                Access.EXPORT,
                 request -> CompletableFuture.supplyAsync(() -> openStream(request), Thread::startVirtualThread));
     }
 
     private ApiResponse openStream(ApiRequest request) {
         boolean quotesLargeIntegers = request.shouldQuoteLargeIntegers();
-        JsonChangeFeed feed = openFeed(RecordJson.parseRecord(Request.class, request.body()));
+        Request selection = RecordJson.parseRecord(Request.class, request.body());
+        for (String table : selection.tables()) {
+            if (!request.token().allowsTable(table)) {
+                throw request.token().createDenial("table '" + table + "'");
+            }
+        }
+        JsonChangeFeed feed = openFeed(selection);
         return ApiResponse.createJsonStream(stream -> {
             try (feed) {
                 ChangeJsonWriter output = new ChangeJsonWriter(stream, quotesLargeIntegers);

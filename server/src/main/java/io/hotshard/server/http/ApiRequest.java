@@ -1,5 +1,8 @@
 package io.hotshard.server.http;
 
+import io.hotshard.api.Catalog;
+import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.server.access.Token;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param pathSuffix the decoded path after a prefix route's path, else empty
  * @param parameters the decoded query parameters
  */
-public record ApiRequest(String pathSuffix, Map<String, List<String>> parameters, HttpHeaders headers, byte[] body) {
+public record ApiRequest(
+        String pathSuffix, Map<String, List<String>> parameters, HttpHeaders headers, byte[] body, Token token) {
+    /** Throws PERMISSION_DENIED unless the token can call the function. One that catalog lacks counts as read-only. */
+    public void requireFunction(String functionName, Catalog catalog) {
+        if (!token.allowsAllCalls()) {
+            FunctionSignature signature = catalog.findSignature(functionName);
+            if (!token.allowsFunction(functionName, signature == null || signature.readOnly())) {
+                throw token.createDenial("function '" + functionName + "'");
+            }
+        }
+    }
+
     /** Throws InvalidArgumentException if the header that decides this is malformed. */
     public boolean shouldQuoteLargeIntegers() {
         return CallerHeaders.shouldQuoteLargeIntegers(headers);

@@ -44,7 +44,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
         if (message instanceof HttpContent content && bodyBytes <= MAX_SMALL_BODY_BYTES) {
             bodyBytes += content.content().readableBytes();
             if (bodyBytes > MAX_SMALL_BODY_BYTES) {
-                admitLargeBody(content);
+                admitLargeBody(context, content);
             }
         }
         context.fireChannelRead(message);
@@ -67,9 +67,9 @@ final class BodyLimiter extends ChannelDuplexHandler {
     }
 
     /** The aggregator ends a request at a failed part, and drops the rest of its body. */
-    private void admitLargeBody(HttpContent content) {
+    private void admitLargeBody(ChannelHandlerContext context, HttpContent content) {
         try {
-            router.requireAccess(Access.APPLICATION, authorization);
+            router.requireAccess(Access.ANY_TOKEN, context.channel(), authorization);
             holdsPermit = holdsPermit || router.getLargeBodyPermits().tryAcquire();
             if (!holdsPermit) {
                 throw new HotshardException(

@@ -112,6 +112,7 @@ public final class FunctionRoutes {
         long startNs = System.nanoTime();
 
         return CompletableFuture.completedFuture(call)
+                .thenRun(() -> request.requireFunction(call.getFunctionName(), schemas.current()))
                 .thenCompose(_ -> JsonCallForwarder.fetchResult(
                         call, schemas, callerFactory.apply(positions), ClientOptions.DEFAULT.timeout()))
                 .thenCompose(result ->

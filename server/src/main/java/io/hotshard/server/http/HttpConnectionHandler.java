@@ -173,7 +173,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         boolean excludesOtherEffects = SingleDelivery.excludesOtherEffects(request);
         HttpVersion requestVersion = request.protocolVersion();
         CompletionStage<ApiResponse> source = failure == null
-                ? router.routeRequest(request)
+                ? router.routeRequest(context.channel(), request)
                 : CompletableFuture.completedFuture(ErrorResponses.createDecoderRefusal(failure));
         source.thenAcceptAsync(
                         response -> {

@@ -6,8 +6,14 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
+import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.access.Scope;
+import io.hotshard.server.access.Token;
+import io.hotshard.server.access.TokenAuthority;
+import io.hotshard.server.admin.AdminPaths;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -15,8 +21,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
@@ -25,10 +29,14 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Authorizes requests and passes them to routes. Thread-safe. */
 public final class HttpRouter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpRouter.class);
     private static final String BEARER_PREFIX = "Bearer ";
+    private static final Token ANONYMOUS = Token.createUnlisted("(anonymous)", Scope.MONITOR);
 
     /** Runs on an event loop, so it must not block. A {@link HotshardException} becomes the matching error response. */
     @FunctionalInterface
@@ -44,18 +52,18 @@ public final class HttpRouter {
     }
 
     private final NodeIdentity identity;
-    private final byte[] applicationToken;
-    private final byte[] adminToken;
+    private final TokenAuthority tokens;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
 
-    public HttpRouter(NodeIdentity identity, String applicationToken, String adminToken) {
-        if (applicationToken.isEmpty() || adminToken.isEmpty()) {
-            throw new IllegalArgumentException("applicationToken and adminToken must not be empty");
-        }
+    public HttpRouter(NodeIdentity identity, TokenAuthority tokens) {
         this.identity = identity;
-        this.applicationToken = applicationToken.getBytes(StandardCharsets.UTF_8);
-        this.adminToken = adminToken.getBytes(StandardCharsets.UTF_8);
+        this.tokens = tokens;
+    }
+
+    /** Creates a router whose two tokens never change. */
+    public HttpRouter(NodeIdentity identity, String applicationToken, String adminToken) {
+        this(identity, new TokenAuthority(applicationToken, adminToken));
     }
 
     /** Adds a route. A path that ends in a slash, other than the root, matches every path that starts with it. */
@@ -72,15 +80,28 @@ public final class HttpRouter {
     }
 
     /** Returns the response to request, which the caller may release at once. The stage never fails. */
-    CompletionStage<ApiResponse> routeRequest(FullHttpRequest request) {
+    CompletionStage<ApiResponse> routeRequest(Channel channel, FullHttpRequest request) {
+        if (tokens.knowsTokens()
+                || !request.method().equals(HttpMethod.POST)
+                || !matchesPath(request.uri(), path -> path.startsWith(AdminPaths.PREFIX))) {
+            return routeNow(channel, request);
+        }
+        // A recovery can begin as soon as the intact node has started, from which this one is about to get the tokens.
+        FullHttpRequest retained = request.retain();
+        return tokens.awaitTokens()
+                .thenComposeAsync(_ -> routeNow(channel, retained), channel.eventLoop())
+                .whenComplete((_, _) -> retained.release());
+    }
+
+    private CompletionStage<ApiResponse> routeNow(Channel channel, FullHttpRequest request) {
         try {
-            return invokeRoute(request).exceptionally(ErrorResponses::createResponse);
+            return invokeRoute(channel, request).exceptionally(ErrorResponses::createResponse);
         } catch (RuntimeException e) {
             return completedFuture(ErrorResponses.createResponse(e));
         }
     }
 
-    private CompletionStage<ApiResponse> invokeRoute(FullHttpRequest request) {
+    private CompletionStage<ApiResponse> invokeRoute(Channel channel, FullHttpRequest request) {
         NodeIdentity target = findTarget(request);
         if (target != null && !identity.matchesTarget(target)) {
             return completedFuture(ApiResponse.createRefusal(
@@ -89,7 +110,15 @@ public final class HttpRouter {
         QueryStringDecoder uri = decodeUri(request.uri());
         for (Route route : routes) {
             if (route.method().equals(request.method()) && route.matchesPath(uri.path())) {
-                requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+                Token token =
+                        requireAccess(route.access(), channel, request.headers().get(HttpHeaderNames.AUTHORIZATION));
+                if (route.access() == Access.ADMIN && !token.isNodeToken()) {
+                    LOGGER.info(
+                            "token={} requests {} {}",
+                            token.name(),
+                            request.method(),
+                            LogText.escapeControlCharacters(request.uri()));
+                }
                 if (failsPrecondition(request)) {
                     return completedFuture(ApiResponse.createRefusal(
                             HttpResponseStatus.PRECONDITION_FAILED,
@@ -100,7 +129,7 @@ public final class HttpRouter {
                 String pathSuffix = uri.path().substring(route.path().length());
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 return route.handler()
-                        .handleRequest(new ApiRequest(pathSuffix, uri.parameters(), request.headers(), body));
+                        .handleRequest(new ApiRequest(pathSuffix, uri.parameters(), request.headers(), body, token));
             }
         }
         return completedFuture(createUnroutedResponse(request.method(), uri.path()));
@@ -178,30 +207,26 @@ public final class HttpRouter {
         return largeBodyPermits;
     }
 
-    void requireAccess(Access requiredAccess, @Nullable String authorization) {
-        Access grantedAccess = getGrantedAccess(authorization);
-        if (grantedAccess.compareTo(requiredAccess) >= 0) {
-            return;
+    /** Returns the request's token. Its revocation closes channel, and so ends a streamed response. */
+    Token requireAccess(Access access, Channel channel, @Nullable String authorization) {
+        if (access == Access.PUBLIC) {
+            return ANONYMOUS;
         }
-        if (grantedAccess == Access.PUBLIC) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new HotshardException(
                     ErrorCode.UNAUTHENTICATED,
                     Outcome.NOT_APPLIED,
                     "the Authorization header must be 'Bearer TOKEN' with a token of this cluster");
         }
-        throw new HotshardException(
-                ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "this route requires the admin token");
-    }
-
-    private Access getGrantedAccess(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            return Access.PUBLIC;
+        String secret = authorization.substring(BEARER_PREFIX.length()).strip();
+        if (access == Access.MONITOR && tokens.isUnconfirmedAdminToken(secret)) {
+            // Such a node has no data, and its status tells an operator why.
+            return ANONYMOUS;
         }
-        byte[] token = authorization.substring(BEARER_PREFIX.length()).strip().getBytes(StandardCharsets.UTF_8);
-        // The running time of isEqual depends only on the length of its first argument.
-        if (MessageDigest.isEqual(token, adminToken)) {
-            return Access.ADMIN;
+        Token token = tokens.authenticateChannel(channel, secret);
+        if (!access.admitsScope(token.scope())) {
+            throw token.createDenial("this route");
         }
-        return MessageDigest.isEqual(token, applicationToken) ? Access.APPLICATION : Access.PUBLIC;
+        return token;
     }
 }

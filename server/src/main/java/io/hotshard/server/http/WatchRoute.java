@@ -47,6 +47,7 @@ public final class WatchRoute {
         Duration interval = parseInterval(request);
         EventEncoder encoder = new EventEncoder(this, functionName, request.shouldQuoteLargeIntegers());
         FrontEndSchemas schemas = schemaSupplier.get();
+        request.requireFunction(functionName, schemas.current());
         FunctionSignature signature = schemas.current().findSignature(functionName);
         // A write's encoding would ask for a request ID instead.
         WatchTable.validateWatch(functionName, signature == null || signature.readOnly(), interval);

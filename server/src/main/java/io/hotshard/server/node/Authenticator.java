@@ -1,6 +1,8 @@
 package io.hotshard.server.node;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.client.net.FrameDecoder;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.cluster.node.MemoryBudget;
@@ -10,6 +12,9 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.access.FrameFilter;
+import io.hotshard.server.access.Token;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -20,6 +25,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Decides from its HELLO whether an accepted connection is a client's or a peer's. Thread-safe.
@@ -28,6 +34,8 @@ final class Authenticator {
     private final PartialFrameLimit partialFrameLimit;
     private final NodeIdentity identity;
     private final Credentials credentials;
+    private final TokenAuthority tokens;
+    private final Supplier<Catalog> catalogSupplier;
     private final SecretProof secretProof;
     private final long helloTimeoutMs;
 
@@ -41,6 +49,8 @@ final class Authenticator {
     Authenticator(NodeConfig config, ServerPlatform platform) {
         this.identity = config.getIdentity();
         this.credentials = config.credentials();
+        this.tokens = platform.getTokens();
+        this.catalogSupplier = platform.getRuntime()::getCatalog;
         this.secretProof = new SecretProof(config);
         this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
 
@@ -102,19 +112,26 @@ final class Authenticator {
             clientLimit.removePendingChannel(connection.getChannel());
         }
 
-        private void admitClient(String token) {
+        private void admitClient(String secret) {
             SocketChannel channel = connection.getChannel();
-            boolean administrator = credentials.isAdminToken(token);
-            if (!administrator && !credentials.isApplicationToken(token)) {
-                connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the token is not one of this cluster");
-            } else if (!clientLimit.admitClient(channel)) {
+            Token token;
+            try {
+                token = tokens.authenticateChannel(channel, secret);
+            } catch (HotshardException refusal) {
+                connection.closeWithError(refusal.getErrorCode(), String.valueOf(refusal.getMessage()));
+                return;
+            }
+            if (!clientLimit.admitClient(channel)) {
                 connection.closeWithError(ErrorCode.OVERLOADED, clientLimit.describeRefusal());
             } else {
                 Sockets.configureClientConnection(channel);
                 connection.joinLimit(unsentByteLimit);
-                connection.setAdministrator(administrator);
+                // The filter denies the bulk calls of an export token.
+                connection.setAdministrator(token.allowsExports());
+                FrameFilter filter =
+                        token.allowsAllCalls() ? null : new FrameFilter(token, catalogSupplier, connection::sendFrame);
                 directoryPublisher.addSubscriber(connection);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, dispatcher, faults));
+                channel.pipeline().replace(this, null, new ClientHandler(connection, filter, dispatcher, faults));
                 FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
                 channel.pipeline().addLast(partialFrameLimit.createHandler(decoder::getBufferedBytes));
             }

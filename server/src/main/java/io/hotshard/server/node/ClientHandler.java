@@ -2,15 +2,21 @@ package io.hotshard.server.node;
 
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.FrameType;
+import io.hotshard.server.access.FrameFilter;
 import io.netty.channel.ChannelHandlerContext;
+import org.jspecify.annotations.Nullable;
 
 /** Serves an authenticated client. */
 final class ClientHandler extends FrameHandler {
+    private final @Nullable FrameFilter filter;
     private final FrameDispatcher dispatcher;
     private final InjectedFaults faults;
 
-    ClientHandler(Connection connection, FrameDispatcher dispatcher, InjectedFaults faults) {
+    /** filter is null if the shards' own checks enforce the token's scope. */
+    ClientHandler(
+            Connection connection, @Nullable FrameFilter filter, FrameDispatcher dispatcher, InjectedFaults faults) {
         super(connection);
+        this.filter = filter;
         this.dispatcher = dispatcher;
         this.faults = faults;
     }
@@ -22,7 +28,10 @@ final class ClientHandler extends FrameHandler {
 
     @Override
     void handleFrame(FrameType type, byte[] frame) {
-        dispatcher.receiveClientFrame(connection, frame);
+        byte[] allowedFrame = filter == null ? frame : filter.filterFrame(frame);
+        if (allowedFrame != null) {
+            dispatcher.receiveClientFrame(connection, allowedFrame);
+        }
     }
 
     @Override

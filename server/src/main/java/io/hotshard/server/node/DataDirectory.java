@@ -31,8 +31,9 @@ public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final Pattern OWNER_FILE_NAME = Pattern.compile("owner-v([0-9]{1,9})-(.*)");
     /** Excludes the entries of other programs, such as the lost+found of a mount point. */
-    private static final String NODE_ENTRY_GLOB = "{lock,owner-*,shard-*,agent,application,warm-up}";
+    private static final String NODE_ENTRY_GLOB = "{lock,joined-empty,owner-*,shard-*,agent,application,warm-up}";
 
+    private static final String JOINED_EMPTY_FILE_NAME = "joined-empty";
     private static final String UNFINISHED_FORMAT_FILE_NAME = "format.unfinished";
 
     /** A release that changes any stored format raises this, so that earlier releases refuse the whole directory. */
@@ -107,8 +108,18 @@ public final class DataDirectory implements AutoCloseable {
         acquireLock();
         openAgentFiles();
         openSubdirectory(path.resolve("application"));
+        markJoinedEmpty();
         Files.createFile(getOwnerFile());
         ConfigFiles.syncPath(path);
+    }
+
+    /** Returns whether the node was emptied or added, and so can have missed any change of the cluster. */
+    boolean hasJoinedEmpty() {
+        return Files.exists(path.resolve(JOINED_EMPTY_FILE_NAME));
+    }
+
+    private void markJoinedEmpty() throws IOException {
+        ConfigFiles.writeText(path.resolve(JOINED_EMPTY_FILE_NAME), "");
     }
 
     private Path getOwnerFile() {
@@ -145,6 +156,9 @@ public final class DataDirectory implements AutoCloseable {
                 if (isFirstStart(firstStartMarker)) {
                     formatIfEmpty(shard);
                 }
+            }
+            if (!isFirstStart(firstStartMarker)) {
+                markJoinedEmpty();
             }
             Files.createFile(ownerFile);
             ConfigFiles.syncPath(path);

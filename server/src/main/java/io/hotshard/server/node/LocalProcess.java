@@ -32,7 +32,7 @@ final class LocalProcess {
                         config.nodeId(),
                         processId,
                         probe,
-                        config.credentials().nodeSecret())
+                        config.credentials().getNodeSecret())
                 .encodeFrame();
     }
 

@@ -18,6 +18,8 @@ import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.cluster.node.SettingListener;
+import io.hotshard.server.access.TokenAuthority;
+import io.hotshard.server.access.TokenList;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
 import io.hotshard.server.application.ExecutionGuard;
@@ -111,6 +113,8 @@ public final class Node implements AutoCloseable {
             throw e;
         }
         node.peers.probeOwnAddress(config.getAddress());
+        // The platform has applied the tokens of a state before its settings are announced.
+        node.runtime.addSettingListener(TokenList.SETTING_NAME, (_, onApplied) -> onApplied.run());
         node.runtime.startAgent();
         return node;
     }
@@ -133,6 +137,10 @@ public final class Node implements AutoCloseable {
     /** Returns the recent call rate of all shards that this node leads. */
     public long getLeaderCallsPerSecond() {
         return platform.getLeaderCallsPerSecond();
+    }
+
+    public TokenAuthority getTokens() {
+        return platform.getTokens();
     }
 
     public HttpCallMonitor getHttpCallMonitor() {

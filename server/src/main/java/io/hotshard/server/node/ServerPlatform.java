@@ -13,6 +13,7 @@ import io.hotshard.cluster.node.NodePlatform;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.protocol.Clock;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.JvmMemory;
 import io.hotshard.server.config.NodeAddress;
@@ -51,6 +52,7 @@ final class ServerPlatform implements NodePlatform {
     private final AgentThread agentThread;
     private final ThreadDisk agentDisk;
     private final NodeRuntime runtime;
+    private final TokenAuthority tokens;
     private final Map<NodeLoop, LeaderThread> leaderThreadsByLoop = new ConcurrentHashMap<>();
 
     /** Belongs to the agent's thread. */
@@ -81,6 +83,8 @@ final class ServerPlatform implements NodePlatform {
         agentDisk = new ThreadDisk(
                 data.openAgentFiles(), name + "-agent", agentThread::executeTask, FatalFailures::reportFailure);
         runtime = new NodeRuntime(createOptions(config), catalog, this, peers);
+        tokens = new TokenAuthority(config.credentials(), data.hasJoinedEmpty());
+        tokens.applyState(runtime.getState());
         peers.attachDispatcher(runtime.getDispatcher(), runtime.getMemoryBudget());
         directoryPublisher = new DirectoryPublisher(
                 runtime.getDispatcher(), runtime.getState().getDirectory());
@@ -89,6 +93,10 @@ final class ServerPlatform implements NodePlatform {
 
     NodeRuntime getRuntime() {
         return runtime;
+    }
+
+    TokenAuthority getTokens() {
+        return tokens;
     }
 
     PeerLinks getPeers() {
@@ -187,6 +195,7 @@ final class ServerPlatform implements NodePlatform {
 
     @Override
     public void applyState(ClusterState state) {
+        tokens.applyState(state);
         peers.applyState(state);
         directoryPublisher.publishDirectory(state);
         long intervalNs = WakeLimiter.appliesToNode(state, nodeId) ? loopIntervalNs : 0;

@@ -1,0 +1,89 @@
+package io.hotshard.server.access;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.feed.ChangeMessage;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confines the frames of a client to its token. It runs on the node that has authenticated the client, before a relay
+ * merges the client's calls with those of others. So no later stage knows of scopes.
+ */
+public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consumer<byte[]> replySender) {
+    /** Returns the frame to deliver, or null if it has been refused. It can change frame. Throws MalformedDataException. */
+    public byte @Nullable [] filterFrame(byte[] frame) {
+        FrameType type = Frames.getType(frame);
+        if (type == FrameType.RELAY) {
+            RelayFrame relayed = RelayFrame.decodeFrame(frame);
+            if (relayed.kind() != RelayFrame.Kind.CLIENT_CALLS) {
+                return frame;
+            }
+            return filterFrame(relayed.payload()) == null ? null : relayed.encodeFrame();
+        }
+        if (type != FrameType.CALLS && type != FrameType.EXPORT && type != FrameType.CHANGES) {
+            return frame;
+        }
+        Catalog catalog = catalogSupplier.get();
+        CallError refusal = null;
+        if (catalog.getVersion() < 0) {
+            refusal = new CallError(
+                    ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "this node has yet to get the application");
+        } else if (type == FrameType.CALLS) {
+            denyCalls(new CallFrame(frame), catalog);
+        } else if (!allowsTables(frame, catalog)) {
+            String message =
+                    String.valueOf(token.createDenial("reading these rows").getMessage());
+            refusal = new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, message);
+        }
+        if (refusal == null) {
+            return frame;
+        }
+        replySender.accept(ReplyFrame.refuseFrame(frame, refusal));
+        return null;
+    }
+
+    /** A denied call stays in its frame, which keeps the stream's sequence, credit and positions valid. */
+    private void denyCalls(CallFrame calls, Catalog catalog) {
+        while (calls.hasNextCall()) {
+            calls.readNextCall();
+            if (!allowsCall(calls.getFunctionId(), catalog)) {
+                calls.denyCall();
+            }
+        }
+    }
+
+    private boolean allowsCall(int functionId, Catalog catalog) {
+        FunctionSignature signature = catalog.findSignature(functionId);
+        if (signature != null) {
+            return token.allowsFunction(signature.name(), signature.readOnly());
+        }
+        return functionId == CallFrame.PROBE_FUNCTION_ID
+                || functionId == CallFrame.PROGRESS_FUNCTION_ID
+                || (functionId == CallFrame.CONFIRM_EXPIRY_FUNCTION_ID && token.scope() == Scope.WRITE);
+    }
+
+    private boolean allowsTables(byte[] frame, Catalog catalog) {
+        if (!token.allowsExports() || token.allowsAllTables()) {
+            return token.allowsExports();
+        }
+        IntStream tableIds = Frames.getType(frame) == FrameType.EXPORT
+                ? IntStream.of(ExportFrame.decodeFrame(frame).tableId())
+                : ChangeMessage.decodeFrame(frame) instanceof ChangeMessage.Read read
+                        ? read.tableIds().stream()
+                        : IntStream.empty();
+        return tableIds.mapToObj(catalog::findTable)
+                .allMatch(table -> table != null && token.allowsTable(table.getName()));
+    }
+}

@@ -1,0 +1,232 @@
+package io.hotshard.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.hotshard.cli.CommandRunner;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.config.Credentials;
+import io.hotshard.server.config.Transport;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.WalletRequest;
+import java.io.EOFException;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the token commands on a cluster of three nodes. */
+final class TokenLifecycleTest {
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    private Path clusterFile;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("controlPollIntervalMs", 200L))
+                .startAllNodes();
+        clusterFile = directory.resolve("cluster.json");
+    }
+
+    @Test
+    void rotatesTokenWithoutFailingCall() throws IOException {
+        AtomicReference<HotshardClient> client = new AtomicReference<>(cluster.connectClient());
+        AtomicBoolean isStopped = new AtomicBoolean();
+        CompletableFuture<Long> depositCount = CompletableFuture.supplyAsync(() -> {
+            long count = 0;
+            for (; !isStopped.get(); count++) {
+                synchronized (client) {
+                    client.get()
+                            .call(Functions.DEPOSIT_FUNDS, new DepositRequest(1, 1))
+                            .getValue();
+                }
+                LockSupport.parkNanos(1_000_000);
+            }
+            return count;
+        });
+
+        String secret = runCommand(0, "token", "rotate", "application").strip();
+        assertTrue(runCommand(1, "token", "rotate", "application").contains("already has two secrets"));
+        try (HotshardClient _ = client.get();
+                HotshardClient rotated = connectClient(secret)) {
+            synchronized (client) {
+                client.set(rotated);
+            }
+            assertEquals(200, readWalletOverHttp(2, cluster.file.token()));
+            runCommand(0, "token", "rotate", "application", "--finish");
+            isStopped.set(true);
+
+            assertEquals(
+                    depositCount.join(),
+                    rotated.call(Functions.GET_WALLET, new WalletRequest(1))
+                            .getValue()
+                            .balanceCents());
+        }
+        assertEquals(401, readWalletOverHttp(2, cluster.file.token()));
+        assertEquals(200, readWalletOverHttp(2, secret));
+    }
+
+    @Test
+    void closesConnectionsOfRevokedTokenAndNamesStoppedNode() throws IOException {
+        String secret = new ObjectMapper()
+                .readTree(runCommand(0, "token", "create", "analytics", "--scope", "export", "--json"))
+                .path("token")
+                .asText();
+        String listing = runCommand(0, "token", "list");
+        assertTrue(listing.contains("analytics") && !listing.contains(secret), listing);
+        Path exportFile = directory.resolve("export.json");
+        new ClusterFile(secret, null, null, cluster.file.nodes()).writeFile(exportFile);
+        CommandRunner.runCommand(
+                0, "backup", "--directory", directory.resolve("backup").toString(), "--cluster", exportFile.toString());
+        assertTrue(CommandRunner.runCommand(1, "token", "revoke", "application", "--cluster", exportFile.toString())
+                .contains("scope export"));
+        cluster.stopNode(2);
+        try (FrameSocket socket = FrameSocket.connectClient(cluster.file, secret);
+                InputStream stream = openChangeStream(secret)) {
+            assertTrue(runCommand(0, "token", "revoke", "analytics").contains("Nodes [2] are unreachable"));
+
+            assertThrows(EOFException.class, socket::receiveFrame);
+            IOException end = assertThrows(IOException.class, stream::readAllBytes);
+            assertFalse(end instanceof SocketTimeoutException, end.toString());
+        }
+    }
+
+    @Test
+    void revivesNoTokenOfInitOnEmptiedNode() throws IOException {
+        String adminSecret =
+                runCommand(0, "token", "create", "operator", "--scope", "admin").strip();
+        String readSecret =
+                runCommand(0, "token", "create", "web", "--scope", "read").strip();
+        assertTrue(runCommand(1, "token", "revoke", "admin").contains("uses the secret that it would remove"));
+        new ClusterFile(readSecret, adminSecret, null, cluster.file.nodes()).writeFile(clusterFile);
+        runCommand(0, "token", "revoke", "admin");
+        runCommand(0, "token", "revoke", "application");
+        cluster.stopNode(0);
+        cluster.deleteData(0);
+        cluster.startNode(0);
+        assertEquals(401, readWalletOverHttp(0, cluster.file.adminToken()));
+
+        // The nodes exchange the application and forward calls without those tokens.
+        new AdminClient(ClusterFile.readFile(clusterFile)).waitUntilHealthy(TestCluster.TIMEOUT);
+        assertEquals(200, readWalletOverHttp(0, readSecret));
+
+        cluster.close();
+        cluster.deleteData(0);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.close();
+            cluster.startNode(0);
+            assertEquals(503, postAsInitialAdmin(0));
+        }
+        cluster.startNode(1);
+        assertEquals(401, postAsInitialAdmin(1));
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+        while (postAsInitialAdmin(0) == 503) {
+            assertTrue(System.nanoTime() < deadlineNs, "nodeId=0 has not got the tokens without a directory");
+        }
+        assertEquals(401, postAsInitialAdmin(0));
+    }
+
+    @Test
+    void replacesNodeSecretInThreeRollingRestarts() throws IOException {
+        cluster.fundWallets();
+        String oldSecret =
+                cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret();
+        String newSecret = Credentials.generateSecret();
+        for (List<String> secrets :
+                List.of(List.of(oldSecret, newSecret), List.of(newSecret, oldSecret), List.of(newSecret))) {
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                File configFile =
+                        cluster.getNodeDirectory(nodeId).getConfigFile().toFile();
+                JsonNode config = new ObjectMapper().readTree(configFile);
+                ((ObjectNode) config.path("credentials")).putPOJO("nodeSecrets", secrets);
+                new ObjectMapper().writeValue(configFile, config);
+                cluster.stopNode(nodeId);
+                cluster.startAllNodes();
+                assertEquals(200, readWalletOverHttp(nodeId, cluster.file.token()));
+            }
+        }
+        assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+    }
+
+    @Test
+    void refusesInvalidToken() {
+        assertTrue(runCommand(1, "token", "create", "admin", "--scope", "read").contains("exists"));
+        assertTrue(runCommand(1, "token", "create", "a b", "--scope", "read").contains("does not match"));
+        assertTrue(runCommand(1, "token", "create", "web", "--scope", "read", "--functions", "depositFunds")
+                .contains("is not one of"));
+        assertTrue(runCommand(1, "token", "create", "web", "--scope", "read", "--tables", "orders")
+                .contains("needs the scope export"));
+        assertTrue(runCommand(2, "token", "create", "web", "--scope", "read", "--functions", ",")
+                .contains("at least one name"));
+        assertTrue(runCommand(1, "token", "revoke", "web").contains("is not one of"));
+    }
+
+    private InputStream openChangeStream(String secret) throws IOException {
+        URLConnection connection = URI.create(cluster.file.getNode(1).httpUrl() + AdminPaths.CHANGES)
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
+        connection.setRequestProperty("Authorization", "Bearer " + secret);
+        connection.setReadTimeout((int) TestCluster.TIMEOUT.toMillis());
+        connection.setDoOutput(true);
+        connection.getOutputStream().write("{\"tables\": [\"wallets\"]}".getBytes(StandardCharsets.UTF_8));
+        return connection.getInputStream();
+    }
+
+    private int postAsInitialAdmin(int nodeId) throws IOException {
+        return sendPost(nodeId, cluster.file.adminToken(), AdminPaths.FORCE_VERIFICATION, "{}");
+    }
+
+    private int readWalletOverHttp(int nodeId, String secret) throws IOException {
+        return sendPost(nodeId, secret, "/v1/functions/getWallet", "{\"fanId\": 1}");
+    }
+
+    private int sendPost(int nodeId, String secret, String path, String json) throws IOException {
+        return new NodeHttpClient(cluster.file, secret, TestCluster.TIMEOUT)
+                .sendPost(cluster.file.getNode(nodeId), path, Map.of(), json)
+                .statusCode();
+    }
+
+    private HotshardClient connectClient(String secret) {
+        return HotshardClient.connect(
+                new ClusterFile(secret, null, null, cluster.file.nodes()),
+                ClientOptions.DEFAULT.withTimeout(TestCluster.TIMEOUT));
+    }
+
+    private String runCommand(int expectedExitCode, String... arguments) {
+        return CommandRunner.runCommand(
+                expectedExitCode,
+                Stream.concat(Stream.of(arguments), Stream.of("--cluster", clusterFile.toString()))
+                        .toArray(String[]::new));
+    }
+}
