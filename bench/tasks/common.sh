@@ -21,3 +21,13 @@ call_function() {
   request_id=$(printf %012x "$(get_time_ms)" | sed 's/......../&-/')-7000-8000-$(printf %012x "$SRANDOM")
   send_request --header "Idempotency-Key: $request_id" --data-binary "$2" "${node_urls[0]}/v1/functions/$1"
 }
+
+# Starts a worker for the archive $1 in the background, sets worker_pid, and returns once the present is restorable.
+start_archive() {
+  "$hotshard" archive run --archive "$1" </dev/null &
+  worker_pid=$!
+  until "$hotshard" archive status --archive "$1" --check &>/dev/null; do
+    kill -0 "$worker_pid"
+    sleep 0.5
+  done
+}

@@ -35,10 +35,17 @@ These ran on four nodes with `changeRetentionMs=0`.
 
 ## Not tested
 
-`add-node`, deploys, `HISTORY_LOST`, network partitions, high load, and a crash between a compaction and its renames. Two
-suspicions from the code remain:
+`add-node`, deploys, `HISTORY_LOST`, network partitions, high load, and a crash between a compaction and its renames.
 
-- A replica refuses a whole request if it lacks one range's entries. If two ranges of a shard have their next entries only on different
-  replicas, the feed would neither advance nor report an expiry.
-- A change has the catalog version of its owner's batch. If a borrower that has switched to a new version returns a row to an owner that
-  has not, the JSON could omit an appended field.
+## Suspicions from the code
+
+Each test is in `ChangeFeedScenarioTest`, and failed before its fix.
+
+| Suspicion | Result |
+|---|---|
+| A borrower on a new version returns a row to an owner on the old one, and the JSON omits an appended field | Real, also in snapshots. A change had only its batch's version. It now has at least the newest version of the shard's lineage, which the link logs before the return. |
+| Two ranges of a shard have their next entries only on different replicas, so each refuses the request | Real. A replica now checks only the earliest cursor, where its page starts. |
+| An HTTP stream's memory is outside the heap budget | It was not even bounded: a page has at least one batch, so 300 shards could put 75 MB into a buffer of 1 MiB. The consumer now drops small requests' pages above twice its buffer, and reads them again. The eight streams are still in no pool. |
+| An arbiter answers `CHANGES` | It refuses. `ArbiterScenarioTest` now checks that, also for the archive. |
+| A stopped replica delays `CURSOR_EXPIRED` | Intended: it may have the entries. |
+| A crash just after a compaction leaves a gap in the retained log | Real by reading: recovery deletes the segments that have yet to be renamed. Not fixed, since the other replicas compact at other times, and the result is at worst an expiry. |

@@ -9,6 +9,7 @@ import io.hotshard.server.backup.ParallelTaskRunner;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -66,10 +67,28 @@ final class ArchiveCommand {
         @Option(names = "--check", description = "Exits with 1 unless the lag is at most 10 s.")
         private boolean check;
 
+        @Option(
+                names = "--interval-ms",
+                paramLabel = "MS",
+                description = "Repeats at this interval, until it is stopped or --check fails.")
+        private @Nullable Integer intervalMs;
+
         @Override
-        public Integer call() throws IOException {
-            ArchiveStatus status = Archive.openArchive(archive.openStore())
-                    .readStatus(new ParallelTaskRunner(), System::currentTimeMillis);
+        public Integer call() throws IOException, InterruptedException {
+            if (intervalMs != null && intervalMs <= 0) {
+                throw createUsageError("--interval-ms=" + intervalMs + " is not positive");
+            }
+            Archive source = Archive.openArchive(archive.openStore());
+            while (true) {
+                int exitCode = printStatus(source.readStatus(new ParallelTaskRunner(), System::currentTimeMillis));
+                if (intervalMs == null || exitCode != SUCCESS || getOutput().checkError()) {
+                    return exitCode;
+                }
+                Thread.sleep(intervalMs);
+            }
+        }
+
+        private int printStatus(ArchiveStatus status) throws IOException {
             Long lagMs = status.lagMs();
             if (json) {
                 printJson(status);

@@ -10,10 +10,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SourceCost;
 import io.hotshard.testkit.PaddedListApplication.Padding;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -168,6 +176,32 @@ final class ArbiterScenarioTest {
         test.events.runFor(1_000);
 
         assertTrue(node.getHost(0).findStatus().replica().directoryLost());
+    }
+
+    @Test
+    void refusesTheChangeFeedAndTheArchive() {
+        ReplicaHost arbiter =
+                test.getNode(getReplicas().arbiterNodeIds().getFirst()).getHost(0);
+        ShardRange range = shard.findLeader().findStatus().ranges().owned().getFirst();
+        RangeCursor cursor = RangeCursor.createUnlocated(range, true).withPosition(0, HistoryPosition.NONE);
+        List<BackupMessage> archiveReplies = new ArrayList<>();
+
+        List<ChangeMessage> feedReplies = ChangeFeedScenarioTest.sendRequest(
+                arbiter, new ChangeMessage.Read(0, new BitSet(), List.of(cursor), 1024, 0, SourceCost.HOT_NODE));
+        for (BackupMessage request : List.of(
+                new ReadArchive(0, HistoryPosition.NONE, 1024, SourceCost.HOT_NODE, 0),
+                new BackupMessage.OpenSession(1))) {
+            arbiter.deliverInput(replica -> replica.receiveBackupRequest(request, archiveReplies::add));
+        }
+        test.events.runFor(1_000);
+
+        // An expiry or a lost history would end the feed, whereas this makes the consumer ask another replica.
+        CallError error = assertInstanceOf(ChangeMessage.Failure.class, feedReplies.getFirst())
+                .error();
+        assertTrue(error.code().isRetryable() && error.redirect() == null, error.toString());
+        assertEquals(
+                List.of(BackupMessage.Refusal.class, BackupMessage.Refusal.class),
+                archiveReplies.stream().map(Object::getClass).toList());
     }
 
     private ReplicaSet getReplicas() {

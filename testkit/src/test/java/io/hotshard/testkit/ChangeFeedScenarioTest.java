@@ -2,20 +2,26 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Table;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SourceCost;
 import io.hotshard.storage.log.RetainedLog;
@@ -175,6 +181,72 @@ final class ChangeFeedScenarioTest {
         overwriteRow(1_000);
     }
 
+    @Test
+    void requiresTheBorrowersVersionForAReturnedRow() {
+        Catalog catalog = new Catalog(new CounterApplication(), 1, FunctionMonitor.NONE)
+                .withRelease("second", new SchemaLineage(0, 1, List.of(1L, 2L)), List.of(), LegacyResults.NONE);
+        scenario.getHosts(HOME).forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog)));
+        scenario.runForRoundTrip();
+        scenario.sendCall(INCREMENT, HOME, counter, scenario.getCounterId(OWNER, 0))
+                .awaitResult();
+        scenario.cluster.runFor(1_000);
+        List<RangeCursor> cursors = List.of(locatePresent(OWNER, false), locatePresent(OWNER, true));
+        scenario.sendCall(INCREMENT, HOME, counter, scenario.getCounterId(OWNER, 0))
+                .awaitResult();
+        scenario.cluster.runFor(1_000);
+
+        for (RangeCursor cursor : cursors) {
+            var page = (ChangeMessage.Page) readPage(scenario.getLeader(OWNER), cursor, SourceCost.LEADER);
+            ChangeReader change = new ChangeReader(page.changes());
+            assertTrue(change.readNextChange());
+            do {
+                assertEquals(1, change.getCatalogVersion(), change.getType().name());
+            } while (change.readNextChange());
+        }
+    }
+
+    /** Another replica can have the opposite gap, and the consumer would then get neither a page nor an expiry. */
+    @Test
+    void servesTheEarliestCursorDespiteAGapAtALaterOne() throws IOException {
+        RangeCursor early = locatePresent(false);
+        overwriteRow(300);
+        RangeCursor late = locatePresent(false);
+        overwriteRow(300);
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        follower.closeReplica();
+        for (String name : follower.getFiles().listFiles()) {
+            if (name.startsWith("retained-") && Long.parseLong(name.split("-", -1)[2]) > late.logIndex()) {
+                follower.getFiles().deleteFile(name);
+            }
+        }
+        follower.openReplica();
+        scenario.cluster.runFor(1_000);
+        ShardRange range = early.range();
+        List<RangeCursor> cursors = List.of(
+                late.intersectWith(new ShardRange(range.firstHash(), range.firstHash(), HOME)),
+                early.intersectWith(new ShardRange(range.firstHash() + 1, range.lastHash(), HOME)));
+
+        var refusal = (ChangeMessage.Failure) readPage(follower, late, SourceCost.FOLLOWER);
+        assertEquals(ErrorCode.CURSOR_EXPIRED, refusal.error().code());
+        ChangeMessage read = new ChangeMessage.Read(0, new BitSet(), cursors, KIB, 20, SourceCost.FOLLOWER);
+        assertInstanceOf(ChangeMessage.Page.class, awaitReply(sendRequest(follower, read)));
+    }
+
+    @Test
+    void buffersOneOversizedBatchHoweverManyShardsHaveOne() {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.restartProcess(false, false, KIB);
+        scenario.cluster.runFor(200);
+        for (int shardId : List.of(HOME, OWNER, THIRD)) {
+            scenario.sendPaddedCall(INCREMENT, shardId, List.of(scenario.getCounterId(shardId, 0)), 3 * KIB);
+        }
+        scenario.cluster.runFor(2_000);
+
+        consumer.storePage();
+        assertEquals(1, countChanges(consumer));
+        scenario.waitUntil(() -> consumer.storePage() && countChanges(consumer) == 3);
+    }
+
     private void overwriteRow(int writeCount) {
         for (int count = 0; count < writeCount; count++) {
             scenario.sendPaddedCall(INCREMENT, HOME, List.of(counter), KIB).awaitResult();
@@ -203,10 +275,14 @@ final class ChangeFeedScenarioTest {
     }
 
     private RangeCursor locatePresent(boolean needsSnapshot) {
-        var present =
-                (ChangeMessage.Present) awaitReply(sendRequest(scenario.getLeader(HOME), new ChangeMessage.Locate(0)));
+        return locatePresent(HOME, needsSnapshot);
+    }
+
+    private RangeCursor locatePresent(int shardId, boolean needsSnapshot) {
+        var present = (ChangeMessage.Present)
+                awaitReply(sendRequest(scenario.getLeader(shardId), new ChangeMessage.Locate(0)));
         ShardRange range =
-                scenario.getLeader(HOME).findStatus().ranges().owned().getFirst();
+                scenario.getLeader(shardId).findStatus().ranges().owned().getFirst();
         return RangeCursor.createUnlocated(range, needsSnapshot).withPosition(present.logIndex(), present.position());
     }
 
@@ -225,7 +301,7 @@ final class ChangeFeedScenarioTest {
         return replies.getFirst();
     }
 
-    private static List<ChangeMessage> sendRequest(ReplicaHost host, ChangeMessage request) {
+    static List<ChangeMessage> sendRequest(ReplicaHost host, ChangeMessage request) {
         List<ChangeMessage> replies = new ArrayList<>();
         ClientConnection connection = new ClientConnection() {
             @Override
@@ -238,7 +314,7 @@ final class ChangeFeedScenarioTest {
                 return true;
             }
         };
-        host.deliverInput(replica -> replica.receiveClientFrame(connection, request.encodeFrame(HOME)));
+        host.deliverInput(replica -> replica.receiveClientFrame(connection, request.encodeFrame(host.getShardId())));
         return replies;
     }
 }

@@ -267,7 +267,9 @@ public final class ChangeConsumer {
 
     private void handleReply(ShardFeed shard, NodeConnection node, ChangeMessage reply) {
         long nowNs = clock.getMonotonicNs();
-        if (reply instanceof ChangeMessage.Page page) {
+        if (reply instanceof ChangeMessage.Page page && exceedsBuffer(shard, page)) {
+            shard.recordDroppedPage();
+        } else if (reply instanceof ChangeMessage.Page page) {
             shard.recordPage(page, nowNs);
             shard.removeCursors(cursor -> true);
             page.ranges().forEach(this::addCursor);
@@ -291,6 +293,13 @@ public final class ChangeConsumer {
                 failure = new HotshardException(error.code(), Outcome.NOT_APPLIED, error.message());
             }
         }
+    }
+
+    /** A page has at least one batch, whatever its share. So the small requests of many shards have no bound of their own. */
+    private boolean exceedsBuffer(ShardFeed shard, ChangeMessage.Page page) {
+        return page.changes().length > 0
+                && bufferedBytes >= 2L * subscription.bufferBytes()
+                && !shardsWithLargeRequest.contains(shard);
     }
 
     private void failRange(ShardRange range, ErrorCode code, String cause) {

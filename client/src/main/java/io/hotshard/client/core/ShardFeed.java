@@ -211,6 +211,12 @@ final class ShardFeed {
         recordAnswer();
     }
 
+    /** The cursors stay, so a large request will read the page again. */
+    void recordDroppedPage() {
+        hasMore = true;
+        recordAnswer();
+    }
+
     /** Returns whether all replicas have now reported the expiry of range. */
     boolean recordExpiry(ShardRange range, int nodeId) {
         Set<Integer> nodeIds = expiredNodeIdsByRange.computeIfAbsent(range, unused -> new HashSet<>());

@@ -3,6 +3,7 @@ package io.hotshard.cluster.feed;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.engine.move.StoredMoves;
@@ -17,6 +18,7 @@ import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.rows.RowStore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,11 @@ public final class ChangeSource {
         this.nodeCallsPerSecond = nodeCallsPerSecond;
     }
 
+    /** Returns the newest version that can have written rows. A borrower can run it before this shard does. */
+    static long readWriterVersion(RowStore rows) {
+        return ShardLineage.readValue(rows).lastVersion();
+    }
+
     public LogReader getLog() {
         return log;
     }
@@ -64,11 +71,20 @@ public final class ChangeSource {
                 || status.appliedIndex() < store.getCheckpointEndPosition().index()) {
             return createRefusal("has yet to replay the log through its checkpoint's end");
         }
-        for (RangeCursor cursor : locateArrivals(cursors)) {
+        List<RangeCursor> located = locateArrivals(cursors);
+        for (RangeCursor cursor : located) {
             CallError error = findCursorError(cursor);
             if (error != null) {
                 return error;
             }
+        }
+        // A page starts at the earliest cursor. Another replica can have the entries of a later one.
+        RangeCursor earliest = located.stream()
+                .filter(cursor -> cursor.logIndex() != RangeCursor.NO_INDEX)
+                .min(Comparator.comparingLong(RangeCursor::logIndex))
+                .orElse(null);
+        if (earliest != null && !log.canReadAfter(earliest.logIndex())) {
+            return createExpiryError(earliest);
         }
         return getCost().compareTo(maxCost) > 0 ? createRefusal("has sourceCost=" + getCost()) : null;
     }
@@ -109,7 +125,7 @@ public final class ChangeSource {
         if ((hasReachedCursor && !StoredHistory.containsPosition(rows, cursor.position())) || hasSkippedBatch) {
             return createLossError(cursor.range());
         }
-        return log.canReadAfter(cursor.logIndex()) ? null : createExpiryError(cursor);
+        return null;
     }
 
     private @Nullable CallError findMissingArrivalError(RangeCursor cursor, RangeCursor.Handoff handoff) {

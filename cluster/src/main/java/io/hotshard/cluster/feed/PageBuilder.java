@@ -23,6 +23,7 @@ final class PageBuilder implements EffectSink {
 
     private final int shardId;
     private final BitSet tableIds;
+    private final long minCatalogVersion;
     private final ChangeWriter changes = new ChangeWriter();
 
     /** The ranges that get the effects of the current batch. */
@@ -34,7 +35,8 @@ final class PageBuilder implements EffectSink {
     private long firstBatchTimeMs = Long.MAX_VALUE;
 
     /** A cursor with a handoff has the position of its arrival, or NO_INDEX. */
-    PageBuilder(int shardId, BitSet tableIds, List<RangeCursor> cursors) {
+    PageBuilder(int shardId, BitSet tableIds, long minCatalogVersion, List<RangeCursor> cursors) {
+        this.minCatalogVersion = minCatalogVersion;
         this.shardId = shardId;
         this.tableIds = tableIds;
         this.cursors = new ArrayList<>(cursors);
@@ -112,7 +114,8 @@ final class PageBuilder implements EffectSink {
         if (batch != null) {
             BatchCounters counters = batch.getCounters();
             firstBatchTimeMs = Math.min(firstBatchTimeMs, counters.timeMs());
-            changes.startCommit(counters.timeMs(), counters.lastId(), counters.catalogVersion());
+            changes.startCommit(
+                    counters.timeMs(), counters.lastId(), Math.max(minCatalogVersion, counters.catalogVersion()));
             BatchFormat.applyBatch(entry.payload(), this);
         }
     }

@@ -128,7 +128,8 @@ final class PendingRead {
         long entryCount = source.log.getReadableIndex() - afterIndex;
         long shardTimeMs = BatchCounters.readFrom(source.store.getRows()).timeMs();
         SourceCost cost = source.getCost();
-        PageBuilder page = new PageBuilder(source.shardId, request.tableIds(), cursors);
+        PageBuilder page = new PageBuilder(
+                source.shardId, request.tableIds(), ChangeSource.readWriterVersion(source.store.getRows()), cursors);
         Consumer<byte[]> onEncoded = frame -> {
             readCount.decrement();
             source.lag.recordPage(shardTimeMs - Math.min(shardTimeMs, page.getFirstBatchTimeMs()), nowNs);

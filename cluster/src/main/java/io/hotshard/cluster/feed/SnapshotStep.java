@@ -28,7 +28,10 @@ record SnapshotStep(
             RowStore store, long logIndex, ShardRange range, SnapshotKey startKey, BitSet tableIds, int maxBytes) {
         ChangeWriter rows = new ChangeWriter();
         BatchCounters counters = BatchCounters.readFrom(store);
-        rows.startCommit(counters.timeMs(), counters.lastId(), counters.catalogVersion());
+        rows.startCommit(
+                counters.timeMs(),
+                counters.lastId(),
+                Math.max(ChangeSource.readWriterVersion(store), counters.catalogVersion()));
         var visitor = new RowStore.RowVisitor() {
             @Nullable
             SnapshotKey nextKey;
