@@ -43,6 +43,7 @@ final class Summary {
         if (background.transactionsPerSecond() > 0) {
             text.format("  background    %,d/s; %s%n", background.transactionsPerSecond(), background.latencyMs());
         }
+        report.watchAgesMs().forEach((function, age) -> text.format("  watchers      age of %s: %s%n", function, age));
         text.format("  send lag      %s%n", report.sendLagMs());
         LongSummaryStatistics stealMs =
                 report.timeline().stream().mapToLong(Window::stealMs).summaryStatistics();

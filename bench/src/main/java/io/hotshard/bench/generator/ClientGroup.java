@@ -26,7 +26,8 @@ final class ClientGroup implements AutoCloseable {
             EventLoop eventLoop,
             Directory directory,
             List<CallSubmitter> hotClients,
-            List<CallSubmitter> backgroundClients) {}
+            List<CallSubmitter> backgroundClients,
+            List<HotshardClient> watchClients) {}
 
     private final EventLoopGroup eventLoops;
     private final List<Loop> loops = new ArrayList<>();
@@ -67,7 +68,7 @@ final class ClientGroup implements AutoCloseable {
         Workload.Client settings = dataset.getWorkload().client();
         Loop loop;
         try (HotshardClient client = HotshardClient.connect(cluster, ClientOptions.DEFAULT, eventLoop)) {
-            loop = new Loop(eventLoop, client.getDirectory(), new ArrayList<>(), new ArrayList<>());
+            loop = new Loop(eventLoop, client.getDirectory(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         }
         for (int index = 0; index < hotClientCount; index++) {
             if (settings.hotCallsUseHttp()) {
@@ -76,6 +77,7 @@ final class ClientGroup implements AutoCloseable {
                 HotshardClient client = connectClient(cluster, settings, eventLoop);
                 connectToHotEvents(client, dataset);
                 loop.hotClients().add(client::submitCall);
+                loop.watchClients().add(client);
             }
         }
         for (int index = 0; index < backgroundClientCount; index++) {

@@ -51,6 +51,7 @@ public final class RunResult implements AutoCloseable {
         output.writeInt(generatorCount);
         output.writeInt(threadCount);
         measurements.writeTo(output);
+        measurements.getWatchAges().writeTo(output);
         measurements.getSalesByEvent().writeTo(output);
         measurements.getSalesByWalletShard().writeTo(output);
         violations.writeTo(output);
@@ -79,6 +80,7 @@ public final class RunResult implements AutoCloseable {
         threadCount += input.readInt();
         measurements.mergeFrom(input, version == FIRST_RELEASE_VERSION);
         if (version == FORMAT_VERSION) {
+            measurements.getWatchAges().mergeFrom(input);
             measurements.getSalesByEvent().mergeFrom(input);
             measurements.getSalesByWalletShard().mergeFrom(input);
         }

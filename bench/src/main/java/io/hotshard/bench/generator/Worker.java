@@ -38,6 +38,7 @@ final class Worker {
     private final EventLoop eventLoop;
     private final long durationUs;
     private final List<Function<RunContext, TrafficSender>> senderFactories = new ArrayList<>();
+    private final List<WatcherGroup> watcherGroups = new ArrayList<>();
     private long expectedRecordCount;
     private List<TrafficSender> senders = List.of();
 
@@ -63,6 +64,10 @@ final class Worker {
                         context -> new TrafficSender(context, isHot, loop, schedule, sampler, measurements, history));
             }
         }
+        for (Workload.Watchers watchers : workload.watchers()) {
+            watcherGroups.add(
+                    new WatcherGroup(dataset, loop, watchers, rateShare, random.split(), measurements, history));
+        }
     }
 
     void reserveHistory() {
@@ -72,6 +77,7 @@ final class Worker {
     void startSending(RunContext context) {
         senders =
                 senderFactories.stream().map(factory -> factory.apply(context)).toList();
+        watcherGroups.forEach(group -> group.startSampling(context));
         scheduleTick(context, 0);
     }
 

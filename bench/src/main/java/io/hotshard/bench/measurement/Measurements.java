@@ -35,7 +35,8 @@ public final class Measurements {
     /** The milliseconds in which a hot call that was scheduled before the fault got its result after it. */
     private final BitSet backlogMilliseconds;
 
-    private final ShardLatencies shardLatencies = new ShardLatencies();
+    private final GroupedLatencies shardLatencies = new GroupedLatencies();
+    private final GroupedLatencies watchAges = new GroupedLatencies();
     private final GroupedSales salesByEvent;
     private final GroupedSales salesByWalletShard = new GroupedSales(1);
     private String firstError = "";
@@ -157,8 +158,13 @@ public final class Measurements {
         return total;
     }
 
-    /** Returns the latencies of the background calls. */
-    public ShardLatencies getShardLatencies() {
+    /** Returns the sampled ages of the watchers' results, by the ordinal of the operation. */
+    public GroupedLatencies getWatchAges() {
+        return watchAges;
+    }
+
+    /** Returns the latencies of the background calls, by the ID of their home shard. */
+    public GroupedLatencies getShardLatencies() {
         return shardLatencies;
     }
 
@@ -196,6 +202,7 @@ public final class Measurements {
         paidMilliseconds.or(other.paidMilliseconds);
         backlogMilliseconds.or(other.backlogMilliseconds);
         shardLatencies.mergeFrom(other.shardLatencies);
+        watchAges.mergeFrom(other.watchAges);
         salesByEvent.mergeFrom(other.salesByEvent);
         salesByWalletShard.mergeFrom(other.salesByWalletShard);
     }

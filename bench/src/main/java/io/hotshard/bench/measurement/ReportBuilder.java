@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a run's report. Rates and latencies exclude the fault period, which has its own figures. */
@@ -55,6 +56,7 @@ public final class ReportBuilder {
                 summarizeHotEvent(),
                 summarizeHotEvents(),
                 summarizeWalletShards(),
+                summarizeWatchAges(),
                 summarizeBackground(),
                 summarizeLatency(total, Latency.SEND_LAG, findWorstP99(Latency.SEND_LAG, false)),
                 audit,
@@ -140,6 +142,27 @@ public final class ReportBuilder {
         return shards.listKeys().stream()
                 .map(shardId -> new Report.WalletShardSales(shardId, summarizeSales(shards, shardId, 0, _ -> true)))
                 .toList();
+    }
+
+    /** Returns the ages over the whole run, by the name of the watched function. */
+    public Map<String, LatencyMs> summarizeWatchAges() {
+        Map<String, LatencyMs> ages = new TreeMap<>();
+        for (Workload.Watchers watchers : workload.watchers()) {
+            Histogram agesUs = measurements
+                    .getWatchAges()
+                    .mergeGroups(List.of(watchers.function().ordinal()));
+            if (agesUs.getTotalCount() > 0) {
+                ages.put(
+                        watchers.function().getFunctionName(),
+                        new LatencyMs(
+                                agesUs.getValueAtPercentile(50) / 1e3,
+                                agesUs.getValueAtPercentile(99) / 1e3,
+                                agesUs.getValueAtPercentile(99.9) / 1e3,
+                                agesUs.getMaxValue() / 1e3,
+                                null));
+            }
+        }
+        return ages;
     }
 
     private Report.Sales summarizeSales(GroupedSales groups, int key, int openingSecond, IntPredicate isSteadyWindow) {

@@ -43,6 +43,9 @@ public enum Figure {
     /** From a fault until 5 s in which each event has a paid p99 of at most 250 ms, under 0.1% refusals and no failed checkout. */
     EVENT_RECOVERY_SECONDS,
     FEED_LAG_P99_MS,
+    /** The age of what a watcher last saw, over the whole run. */
+    AVAILABILITY_AGE_P99_MS,
+    SEAT_MAP_AGE_P99_MS,
     /** Of one sample in each second. */
     ARCHIVE_LAG_P99_MS
 }

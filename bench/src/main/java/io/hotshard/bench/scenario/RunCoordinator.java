@@ -12,7 +12,11 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.net.Addresses;
 import io.hotshard.cluster.controller.Command.Isolate;
+import io.hotshard.cluster.controller.Command.IsolatePartitions;
+import io.hotshard.cluster.controller.SaleAssessment;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
@@ -27,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -115,28 +120,43 @@ final class RunCoordinator {
     List<Integer> placeHotEvents() throws IOException {
         admin.waitForStatus(RunCoordinator::hasOnlyHealthyShards, HEALTH_TIMEOUT);
         Dataset dataset = new Dataset(plan);
-        List<Integer> shardIds = new ArrayList<>();
-        for (int index = 0; index < dataset.getHotEventCount(); index++) {
-            if (!dataset.isAdded(index)) {
-                shardIds.add(placeHotEvent("event:" + dataset.getEventId(index)));
-            }
-        }
-        return shardIds;
+
+        List<PartitionRate> rates = IntStream.range(0, dataset.getHotEventCount())
+                .filter(index -> !dataset.isAdded(index))
+                .mapToObj(index -> new PartitionRate("event:" + dataset.getEventId(index), (long) Math.ceil(
+                        dataset.getScheduledRate(index) * plan.workload().announcedRateFactor())))
+                .toList();
+        ClusterState state = !run.isolate()
+                ? admin.waitForState(_ -> true, HEALTH_TIMEOUT)
+                : rates.size() == 1 ? isolateEvent(rates.getFirst().partition()) : isolateEvents(rates);
+        return rates.stream()
+                .map(rate -> state.getOwner(Isolation.hashPartition(rate.partition()))
+                        .shardId())
+                .distinct()
+                .toList();
     }
 
-    private int placeHotEvent(String partition) throws IOException {
-        if (!run.isolate()) {
-            return admin.locatePartition(partition).shardId();
-        }
+    private ClusterState isolateEvent(String partition) throws IOException {
         context.logEvent("All shards are healthy; isolating " + partition);
         long hash = Isolation.hashPartition(partition);
-        ShardRecord shard = admin.runCommand(
-                        new Isolate(partition), state -> state.isPartitionPlaced(hash), HEALTH_TIMEOUT)
-                .getOwner(hash);
+        ClusterState state =
+                admin.runCommand(new Isolate(partition), next -> next.isPartitionPlaced(hash), HEALTH_TIMEOUT);
+        ShardRecord shard = state.getOwner(hash);
         if (!shard.dedicated()) {
             throw new IOException(partition + " is not isolated: shardId=" + shard.shardId() + " has other partitions");
         }
-        return shard.shardId();
+        return state;
+    }
+
+    /** Accepts overloaded nodes, so that the run shows whether the controller's warning is right. */
+    private ClusterState isolateEvents(List<PartitionRate> rates) throws IOException {
+        context.logEvent("All shards are healthy; isolating " + rates.size() + " events");
+        ClusterState state = admin.isolatePartitions(
+                new IsolatePartitions(rates, 0, /* dryRun= */ false, /* force= */ true), HEALTH_TIMEOUT);
+        new SaleAssessment(state)
+                .listProblems()
+                .forEach(problem -> context.logEvent("The controller warns: " + problem));
+        return state;
     }
 
     private ClusterStatus waitUntilReady() throws IOException {
@@ -249,7 +269,7 @@ final class RunCoordinator {
                 .filter(shard -> Objects.equals(shard.leaderNodeId(), nodeId))
                 .map(ShardSummary::shardId)
                 .toList();
-        Histogram histogram = result.measurements.getShardLatencies().mergeShards(shardIds);
+        Histogram histogram = result.measurements.getShardLatencies().mergeGroups(shardIds);
         return histogram.getTotalCount() == 0
                 ? Map.of()
                 : Map.of(

@@ -6,6 +6,7 @@ import io.hotshard.bench.measurement.ReportBuilder;
 import io.hotshard.bench.measurement.Tally;
 import io.hotshard.bench.measurement.Tally.Latency;
 import io.hotshard.bench.measurement.Window;
+import io.hotshard.bench.workload.Operation;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ final class RunFigures {
         run.addRatios(references);
         run.addFaultFigures(faults);
         run.addOverloadFigures();
+        run.addWatchAge(Figure.AVAILABILITY_AGE_P99_MS, Operation.GET_AVAILABILITY);
+        run.addWatchAge(Figure.SEAT_MAP_AGE_P99_MS, Operation.GET_SEAT_MAP);
         return run.figures;
     }
 
@@ -125,6 +128,13 @@ final class RunFigures {
             addRatio(Figure.OVERLOAD_MIN_GOODPUT_RATIO, (double) overload.minWindowDecisionsPerSecond(), peak);
             figures.put(Figure.OVERLOAD_HIGH_PRIORITY_P99_MS, overload.highPriorityP99Ms());
             addRecoveryTime(Figure.OVERLOAD_RECOVERY_SECONDS, overload.recoverySeconds());
+        }
+    }
+
+    private void addWatchAge(Figure figure, Operation operation) {
+        Report.LatencyMs age = report.summarizeWatchAges().get(operation.getFunctionName());
+        if (age != null) {
+            figures.put(figure, age.p99());
         }
     }
 

@@ -62,7 +62,7 @@ public final class ScenarioCoordinator {
             // Otherwise an automatic isolation could take the reserved servers of a later run, and would have to be
             // moved.
             for (RunCoordinator run : runs) {
-                run.placeHotEvents();
+                placeHotEventsEarly(run);
             }
             for (RunCoordinator coordinator : runs) {
                 coordinator.executeRun((run, summary) -> auditExecutor.execute(() -> auditRun(run, summary)));
@@ -78,6 +78,15 @@ public final class ScenarioCoordinator {
         context.logEvent("The scenario has ended");
         barriers.passBarrier(Barrier.EXIT, true);
         return computeOutcome();
+    }
+
+    /** The loss of a machine can cancel an isolation, which the run then repeats. */
+    private void placeHotEventsEarly(RunCoordinator run) {
+        try {
+            run.placeHotEvents();
+        } catch (IOException exception) {
+            context.logEvent("An early isolation failed: " + exception);
+        }
     }
 
     private void auditRun(FinishedRun run, ScenarioReport.Run summary) {

@@ -14,6 +14,7 @@ public record Workload(
         HistorySize history,
         Traffic hot,
         Traffic background,
+        List<Watchers> watchers,
         List<Phase> phases,
         Client client,
         Search search,
@@ -43,6 +44,10 @@ public record Workload(
         requireRange("announcedRateFactor", announcedRateFactor, 0.01, 100);
         for (String tableName : changeFeedTables) {
             var _ = findTable(tableName);
+        }
+        if (!watchers.isEmpty() && (hot.rate() == 0 || client.hotCallsUseHttp())) {
+            throw new IllegalArgumentException(
+                    "watchers share the hot traffic's Java clients, so they need a positive hot.rate and no client.hotCallsUseHttp");
         }
         requireRange("retrySampleSize", retrySampleSize, 0, Integer.MAX_VALUE);
         requireRange("recordedReadInterval", recordedReadInterval, 1, Integer.MAX_VALUE);
@@ -97,6 +102,19 @@ public record Workload(
             requireRange("count", count, 2, 500_000_000);
             requireRange("balanceCents", (double) balanceCents, 1, 1e15);
             requireRange("insolventFraction", insolventFraction, 0, 1);
+        }
+    }
+
+    /** Watchers of the hot events, divided by popularity. Each watcher of a seat map has one of the first sectionCount sections. */
+    public record Watchers(Operation function, int count, int intervalMs, int sectionCount) {
+        public Watchers {
+            if (function != Operation.GET_AVAILABILITY && function != Operation.GET_SEAT_MAP) {
+                throw new IllegalArgumentException(
+                        "function=" + function.getFunctionName() + " is neither getAvailability nor getSeatMap");
+            }
+            requireRange("count", count, 1, 100_000_000);
+            requireRange("intervalMs", intervalMs, 100, 60_000);
+            requireRange("sectionCount", sectionCount, 1, 1_000);
         }
     }
 

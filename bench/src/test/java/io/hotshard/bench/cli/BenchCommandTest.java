@@ -148,6 +148,18 @@ class BenchCommandTest {
     }
 
     @Test
+    void reportsAgeOfWatchedResults() throws IOException {
+        String watchers =
+                "[{'function':'getAvailability','count':500},{'function':'getSeatMap','count':50,'sectionCount':2}]";
+
+        JsonNode ages = runBench(0, "churn --duration 2 --set watchers=" + watchers.replace('\'', '"'))
+                .get("watchAgesMs");
+
+        assertTrue(ages.at("/getAvailability/p50").asDouble() > 0, ages.toString());
+        assertTrue(ages.at("/getSeatMap/p50").asDouble() > 0, ages.toString());
+    }
+
+    @Test
     void reportsTheLagOfTheChangeFeed() throws IOException {
         JsonNode lag = runBench(0, "churn --duration 1 --changes").get("changeFeedLag");
         assertTrue(lag.get("changeCount").asLong() > 0, lag.toString());
