@@ -11,6 +11,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.server.PrivateFilesTest;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.CreateEventRequest;
 import io.hotshard.ticketing.Functions;
@@ -85,7 +86,7 @@ final class ArchiveCommandTest {
     void restoresATimeFromS3() throws Exception {
         Path minio = CommandProcesses.findProgram("minio");
         Files.createDirectories(directory.resolve("s3/bucket"));
-        int port = CommandProcesses.findFreePort();
+        int port = LoopbackPorts.findFreeBasePort(1);
         Child server = processes.startProgram(List.of(
                 minio.toString(),
                 "server",

@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,12 +83,6 @@ final class CommandProcesses implements AutoCloseable {
         return program.orElseGet(() -> Assumptions.abort(name + " is not installed"));
     }
 
-    static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
-    }
-
     static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
         long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
         while (!condition.call()) {
@@ -101,6 +93,10 @@ final class CommandProcesses implements AutoCloseable {
 
     @Override
     public void close() {
-        children.reversed().forEach(Child::killProcess);
+        for (Child child : children.reversed()) {
+            List<ProcessHandle> descendants = child.process().descendants().toList();
+            child.killProcess();
+            descendants.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 }

@@ -1,0 +1,128 @@
+import io.hotshard.api.ChangeType;
+import io.hotshard.client.Change;
+import io.hotshard.client.ChangeFeed;
+import io.hotshard.client.ChangeFeedOptions;
+import io.hotshard.client.ChangePage;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.ticketing.Order;
+import io.hotshard.ticketing.Tables;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+
+/** Keeps the orders in PostgreSQL current, and queues one confirmation for each new one. It exits after any error. */
+public final class OrderSync {
+    private static final long ADVISORY_LOCK_KEY = 0x6f7264657273L;
+
+    private final Connection database;
+    private final PreparedStatement putOrder;
+    private final PreparedStatement addConfirmation;
+    private String cursor;
+    private boolean hasReset;
+
+    private OrderSync(Connection database, String schema) throws SQLException {
+        this.database = database;
+        try (Statement statement = database.createStatement()) {
+            // A second process waits here. So does a restarted one, until its predecessor's last commit has ended.
+            statement.execute("SELECT pg_advisory_lock(" + ADVISORY_LOCK_KEY + ")");
+            statement.execute(schema);
+            ResultSet state = statement.executeQuery("SELECT cursor, has_reset FROM feed_state");
+            state.next();
+            cursor = state.getString("cursor");
+            hasReset = state.getBoolean("has_reset");
+        }
+        database.setAutoCommit(false);
+        putOrder = database.prepareStatement("""
+                INSERT INTO orders VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (event_id, order_id) DO UPDATE
+                SET owner_fan_id = excluded.owner_fan_id, total_cents = excluded.total_cents, refunded = excluded.refunded""");
+        addConfirmation =
+                database.prepareStatement("INSERT INTO confirmations VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING");
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        if (arguments.length != 4) {
+            System.err.println("Usage: OrderSync.java CLUSTER_FILE SCHEMA_FILE JDBC_URL MAIL_URL");
+            System.exit(2);
+        }
+        String jdbcUrl = arguments[2];
+        try (Connection database = DriverManager.getConnection(jdbcUrl);
+                HotshardClient client = HotshardClient.connect(ClusterFile.readFile(Path.of(arguments[0])))) {
+            OrderSync sync = new OrderSync(database, Files.readString(Path.of(arguments[1])));
+            Thread.ofPlatform().daemon().start(new ConfirmationSender(jdbcUrl, URI.create(arguments[3]))::sendForever);
+            sync.followFeed(client);
+        }
+    }
+
+    private void followFeed(HotshardClient client) throws SQLException {
+        ChangeFeedOptions options =
+                ChangeFeedOptions.DEFAULT.withSnapshot().withReset().withCursor(cursor);
+        try (ChangeFeed feed = client.openChangeFeed(List.of(Tables.ORDERS), options)) {
+            while (true) {
+                storePage(feed.readPage(Duration.ofSeconds(1)));
+            }
+        }
+    }
+
+    /** The changes and the cursor commit together, so each change is applied exactly once. */
+    private void storePage(ChangePage page) throws SQLException {
+        for (Change change : page.changes()) {
+            switch (change.type()) {
+                case SNAPSHOT, PUT -> addOrder(change, (Order) change.row());
+                case DELETE ->
+                    executeUpdate(
+                            "DELETE FROM orders WHERE event_id = ? AND order_id = ?",
+                            change.key().toArray());
+                case RESET -> {
+                    hasReset = true;
+                    executeUpdate(
+                            "DELETE FROM orders WHERE partition_hash BETWEEN ? AND ?",
+                            change.firstHash(),
+                            change.lastHash());
+                }
+            }
+        }
+        executeUpdate("UPDATE feed_state SET cursor = ?, has_reset = ?", page.cursor(), hasReset);
+        database.commit();
+    }
+
+    /** The first snapshot has the orders from before this program. One after a RESET can have orders that it has missed. */
+    private void addOrder(Change change, Order order) throws SQLException {
+        boolean isDue = !order.refunded() && (change.type() == ChangeType.PUT || hasReset);
+        setParameters(
+                putOrder,
+                order.eventId(),
+                order.orderId(),
+                change.partitionHash(),
+                order.ownerFanId(),
+                order.totalCents(),
+                order.refunded());
+        putOrder.addBatch();
+        setParameters(addConfirmation, order.eventId(), order.orderId(), order.payerFanId(), order.totalCents(), isDue);
+        addConfirmation.addBatch();
+    }
+
+    /** Runs sql after the batched statements, which preserves the order of the changes. */
+    private void executeUpdate(String sql, Object... parameters) throws SQLException {
+        putOrder.executeBatch();
+        addConfirmation.executeBatch();
+        try (PreparedStatement statement = database.prepareStatement(sql)) {
+            setParameters(statement, parameters);
+            statement.executeUpdate();
+        }
+    }
+
+    private static void setParameters(PreparedStatement statement, Object... parameters) throws SQLException {
+        for (int index = 0; index < parameters.length; index++) {
+            statement.setObject(index + 1, parameters[index]);
+        }
+    }
+}

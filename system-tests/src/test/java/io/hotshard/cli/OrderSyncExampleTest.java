@@ -1,0 +1,206 @@
+package io.hotshard.cli;
+
+import static io.hotshard.cli.CommandProcesses.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import io.hotshard.cli.CommandProcesses.Child;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.ClusterStatus;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.Transport;
+import io.hotshard.ticketing.CreateEventRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.Order;
+import io.hotshard.ticketing.OrderRequest;
+import io.hotshard.ticketing.SeatRequest;
+import io.hotshard.ticketing.SectionSpec;
+import io.hotshard.ticketing.Tables;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs examples/order-sync as its documentation does, against a real PostgreSQL. */
+final class OrderSyncExampleTest {
+    private static final long EVENT_ID = 1;
+    private static final int ROUND_COUNT = 3;
+    private static final Path EXAMPLE = Path.of("../examples/order-sync");
+
+    @TempDir
+    private Path directory;
+
+    /** PostgreSQL's own user can need to own it. */
+    @TempDir
+    private Path databaseDirectory;
+
+    private final Set<String> acceptedKeys = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger mailRequestCount = new AtomicInteger();
+    private final AtomicInteger repeatedMailCount = new AtomicInteger();
+
+    @Test
+    void copiesAndConfirmsEachOrderOnceThroughKills() throws Exception {
+        HttpServer mail = startMailService();
+        try (CommandProcesses processes = new CommandProcesses(directory, Map.of("LC_ALL", "C"));
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"), 3, Transport.PLAINTEXT, Map.of())
+                        .startAllNodes();
+                HotshardClient client = cluster.connectClient()) {
+            String jdbcUrl = startPostgres(processes);
+            List<String> arguments = List.of(
+                    EXAMPLE.resolve("OrderSync.java").toString(),
+                    directory.resolve("cluster/cluster.json").toString(),
+                    EXAMPLE.resolve("schema.sql").toString(),
+                    jdbcUrl,
+                    "http://127.0.0.1:" + mail.getAddress().getPort());
+            cluster.fundWallets();
+            client.call(
+                            Functions.CREATE_EVENT,
+                            new CreateEventRequest(
+                                    EVENT_ID, List.of(new SectionSpec("floor", 20, 20, 1)), null, null, null))
+                    .getValue();
+            long earlierOrderId = purchaseSeat(client, 0);
+            Child consumer = processes.startJava(arguments);
+            waitForCopy(client, jdbcUrl);
+            Set<String> expectedKeys = new HashSet<>();
+
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                for (long fanId = 0; fanId < TestCluster.FAN_COUNT; fanId++) {
+                    expectedKeys.add("order-" + EVENT_ID + "-" + purchaseSeat(client, fanId));
+                }
+                int leaderNodeId =
+                        cluster.admin.locatePartition("event:" + EVENT_ID).leaderNodeId();
+                cluster.stopNode(leaderNodeId);
+                int acceptedCount = acceptedKeys.size();
+                expectedKeys.add("order-" + EVENT_ID + "-" + purchaseSeat(client, round));
+                waitUntil("the consumer sends a confirmation", () -> acceptedKeys.size() > acceptedCount);
+                consumer.killProcess();
+                expectedKeys.add("order-" + EVENT_ID + "-" + purchaseSeat(client, round));
+                consumer = processes.startJava(arguments);
+                cluster.startNode(leaderNodeId);
+                cluster.waitForStatus(ClusterStatus::healthy);
+            }
+            client.call(Functions.REFUND_ORDER, new OrderRequest(EVENT_ID, earlierOrderId))
+                    .getValue();
+
+            waitForCopy(client, jdbcUrl);
+            waitUntil(
+                    "no confirmation is due",
+                    () -> queryRows(jdbcUrl, "SELECT order_id FROM confirmations WHERE is_due")
+                            .isEmpty());
+            assertEquals(expectedKeys, acceptedKeys);
+            assertTrue(repeatedMailCount.get() <= ROUND_COUNT, "only a kill repeats a request: " + repeatedMailCount);
+        } finally {
+            mail.stop(0);
+        }
+    }
+
+    /** It refuses every seventh request. */
+    private HttpServer startMailService() throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    boolean isRefused = mailRequestCount.incrementAndGet() % 7 == 0;
+                    if (!isRefused
+                            && !acceptedKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"))) {
+                        repeatedMailCount.incrementAndGet();
+                    }
+                    exchange.getRequestBody().readAllBytes();
+                    exchange.sendResponseHeaders(isRefused ? 503 : 204, -1);
+                    exchange.close();
+                });
+        server.start();
+        return server;
+    }
+
+    /** Returns the JDBC URL. PostgreSQL refuses to run as root. */
+    private String startPostgres(CommandProcesses processes) throws Exception {
+        Path[] debianDirectories = IntStream.range(13, 30)
+                .mapToObj(version -> Path.of("/usr/lib/postgresql/" + version + "/bin"))
+                .toArray(Path[]::new);
+        Path initdb = CommandProcesses.findProgram("initdb", debianDirectories);
+        List<String> prefix = List.of();
+        if (System.getProperty("user.name").equals("root")) {
+            Files.setOwner(
+                    databaseDirectory,
+                    databaseDirectory
+                            .getFileSystem()
+                            .getUserPrincipalLookupService()
+                            .lookupPrincipalByName("postgres"));
+            prefix = List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups");
+        }
+        String data = databaseDirectory.toString();
+        int port = LoopbackPorts.findFreeBasePort(1);
+        Stream<String> creation = Stream.of(initdb.toString(), "--no-sync", "--auth=trust", "--username=tester", data);
+        processes
+                .startProgram(Stream.concat(prefix.stream(), creation).toList())
+                .awaitExit(0);
+        Stream<String> start = Stream.of(
+                initdb.resolveSibling("postgres").toString(),
+                "-F",
+                "-D",
+                data,
+                "-k",
+                data,
+                "-h",
+                "127.0.0.1",
+                "-p",
+                String.valueOf(port));
+        Child server =
+                processes.startProgram(Stream.concat(prefix.stream(), start).toList());
+        waitUntil("PostgreSQL has started", () -> server.readErrors().contains("ready to accept connections"));
+        return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=tester";
+    }
+
+    private static void waitForCopy(HotshardClient client, String jdbcUrl) throws Exception {
+        Set<String> expectedRows = ConcurrentHashMap.newKeySet();
+        client.exportTable(
+                Tables.ORDERS,
+                (Order order) -> expectedRows.add(order.orderId() + " " + order.ownerFanId() + " " + order.totalCents()
+                        + " " + order.refunded()));
+        waitUntil(
+                "the table exists",
+                () -> !queryRows(jdbcUrl, "SELECT tablename FROM pg_tables WHERE tablename = 'orders'")
+                        .isEmpty());
+        waitUntil(
+                "PostgreSQL has the orders " + expectedRows,
+                () -> queryRows(
+                                jdbcUrl,
+                                "SELECT concat_ws(' ', order_id, owner_fan_id, total_cents, refunded::text) FROM orders")
+                        .equals(expectedRows));
+    }
+
+    private static Set<String> queryRows(String jdbcUrl, String sql) throws SQLException {
+        try (Connection database = DriverManager.getConnection(jdbcUrl);
+                Statement statement = database.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            Set<String> values = new HashSet<>();
+            while (rows.next()) {
+                values.add(rows.getString(1));
+            }
+            return values;
+        }
+    }
+
+    private static long purchaseSeat(HotshardClient client, long fanId) {
+        return client.call(Functions.PURCHASE_SEATS, SeatRequest.ofQuantity(EVENT_ID, fanId, 1))
+                .getValue()
+                .orderId();
+    }
+}
