@@ -19,6 +19,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Checkpoints](design/checkpoints.md)
 - [Clients echo the positions that they have seen](design/client-positions.md)
 - [The client](design/client.md)
+- [Cluster-wide settings](design/cluster-settings.md)
 - [Record codecs](design/codecs.md)
 - [The collector of a node](design/collector.md)
 - [Checking the code against what it relies on](design/conformance.md)

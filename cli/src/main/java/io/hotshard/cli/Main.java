@@ -2,6 +2,7 @@ package io.hotshard.cli;
 
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.server.ReleaseName;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -45,6 +46,7 @@ public final class Main {
             DeployCommand.class,
             FunctionControlCommand.class,
             TokenCommand.class,
+            SettingsCommand.class,
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
@@ -132,7 +134,7 @@ public final class Main {
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"Hotshard " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"Hotshard " + ReleaseName.CURRENT};
         }
     }
 }

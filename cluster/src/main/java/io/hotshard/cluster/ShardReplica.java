@@ -9,6 +9,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.feed.ChangeService;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.LeaderAccess;
+import io.hotshard.engine.LeaderSettings;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
@@ -380,6 +381,15 @@ public final class ShardReplica implements AutoCloseable {
      */
     public void joinMemoryBudget(RowMemoryBudget budget) {
         resources.setNodeBudget(budget);
+    }
+
+    /** Applies the retention times, the election timeout and the rate of a hot borrower in options. */
+    public void updateOptions(ShardOptions options) {
+        replica.setElectionTimeoutMs(options.electionTimeoutMs());
+        engine.updateSettings(new LeaderSettings(options.resultRetentionMs(), options.hotBorrowerRowsPerSecond()));
+        if (arbiterFiles == null && context.shardId() != DirectoryShard.SHARD_ID) {
+            disk.setChangeRetention(options.changeRetention(), clock::getWallTimeMs);
+        }
     }
 
     /** Makes this replica yield to a busier leader on thread. Call it before the first poll. */

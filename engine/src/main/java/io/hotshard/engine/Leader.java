@@ -190,6 +190,11 @@ final class Leader {
         histories.updateCatalog(catalog);
     }
 
+    void updateSettings(LeaderSettings settings) {
+        metadata.setResultRetentionMs(settings.resultRetentionMs());
+        loans.setHotBorrowerRate(settings.hotBorrowerRowsPerSecond());
+    }
+
     boolean isCatalogStale() {
         return metadata.isCatalogStale(catalogVersion);
     }

@@ -67,6 +67,7 @@ public final class ShardEngine implements StateMachine {
     private final Replica replica;
     private Directory directory;
     private Catalog catalog;
+    private LeaderSettings settings;
     private @Nullable Leader leader;
     private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
@@ -76,6 +77,7 @@ public final class ShardEngine implements StateMachine {
         this.context = context;
         this.witnesses = witnesses;
         this.catalog = context.catalog();
+        this.settings = new LeaderSettings(context.resultRetentionMs(), context.hotBorrowerRowsPerSecond());
         this.directory = context.initialDirectory();
         this.queue = new StreamReceiver<>(context.shardId(), context.maxQueuedBytes(), this::isHighPriority);
         this.replica = replicaFactory.apply(this);
@@ -245,6 +247,13 @@ public final class ShardEngine implements StateMachine {
         replica.startRecoveryEpoch(leader == null ? 0 : leader.getHistories().findHighestLostTerm());
     }
 
+    public void updateSettings(LeaderSettings newSettings) {
+        settings = newSettings;
+        if (leader != null) {
+            leader.updateSettings(newSettings);
+        }
+    }
+
     /** Ignores a catalog that does not supersede the current one. */
     public void updateCatalog(Catalog newCatalog) {
         if (newCatalog.supersedesCatalog(catalog)) {
@@ -321,6 +330,7 @@ public final class ShardEngine implements StateMachine {
             leader = new Leader(
                     context, () -> directory, term, replica, witnesses, queue, callStatistics, pipelineStatistics);
             leader.updateCatalog(catalog);
+            leader.updateSettings(settings);
         });
     }
 

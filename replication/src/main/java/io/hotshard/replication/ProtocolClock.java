@@ -8,7 +8,7 @@ import io.hotshard.protocol.Clock;
  */
 final class ProtocolClock {
     private final Clock clock;
-    private final long toleranceNs;
+    private long toleranceNs;
     private long pausedNs;
     private long nowNs;
     private long limitNs;
@@ -18,6 +18,10 @@ final class ProtocolClock {
         this.toleranceNs = toleranceNs;
         nowNs = clock.getMonotonicNs();
         limitNs = nowNs;
+    }
+
+    void setToleranceNs(long newToleranceNs) {
+        toleranceNs = newToleranceNs;
     }
 
     void updateTime() {

@@ -480,6 +480,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setElectionTimeoutMs(int timeoutMs) {
+        context.setElectionTimeoutMs(timeoutMs);
+    }
+
+    @Override
     public void setTransferAdmission(TransferAdmission admission) {
         context.setTransferAdmission(admission);
     }

@@ -218,4 +218,7 @@ public interface Replica {
     void startRecoveryEpoch(long lostTerm);
 
     ReplicaStatus getStatus();
+
+    /** Replaces {@link ReplicaOptions#electionTimeoutMs} for the timers that start from now on. */
+    void setElectionTimeoutMs(int timeoutMs);
 }

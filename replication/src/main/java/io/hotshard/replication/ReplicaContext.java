@@ -28,8 +28,8 @@ final class ReplicaContext {
     final DiskLatencyMonitor diskLatency = new DiskLatencyMonitor(this);
     final Applier applier;
     final Membership membership;
-    final long electionTimeoutNs;
-    final long heartbeatIntervalNs;
+    long electionTimeoutNs;
+    long heartbeatIntervalNs;
     /** Distinguishes this start of the replica from all others. */
     final long incarnation;
 
@@ -581,5 +581,12 @@ final class ReplicaContext {
 
     void sendMessage(int nodeId, Message message) {
         sendFrame(nodeId, encodeFrame(message));
+    }
+
+    /** The heartbeat interval never grows, because a follower can get a longer timeout later than its leader. */
+    void setElectionTimeoutMs(int timeoutMs) {
+        electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+        heartbeatIntervalNs = Math.min(heartbeatIntervalNs, electionTimeoutNs / 5);
+        clock.setToleranceNs(electionTimeoutNs / 10);
     }
 }

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Runs the command line in this process. */
 public final class CommandRunner {
@@ -17,5 +19,12 @@ public final class CommandRunner {
                 Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
         assertEquals(expectedExitCode, exitCode, output::toString);
         return output.toString();
+    }
+
+    public static String runCommand(int expectedExitCode, Path clusterFile, String... arguments) {
+        return runCommand(
+                expectedExitCode,
+                Stream.concat(Stream.of(arguments), Stream.of("--cluster", clusterFile.toString()))
+                        .toArray(String[]::new));
     }
 }

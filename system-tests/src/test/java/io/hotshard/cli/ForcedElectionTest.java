@@ -151,7 +151,7 @@ final class ForcedElectionTest {
             new ForcedElection(status.shards().getFirst(), survey).checkObstacles();
 
             NodeSummary olderNode = new NodeSummary(
-                    2, "", "", false, false, false, false, null, "runs an older release", false, List.of());
+                    2, "", "", false, false, false, false, null, null, "runs an older release", false, List.of());
             ClusterStatus mixedStatus = new ClusterStatus(
                     status.verdict(),
                     Stream.concat(status.nodes().stream().limit(2), Stream.of(olderNode))
@@ -159,6 +159,7 @@ final class ForcedElectionTest {
                     status.zones(),
                     status.shards(),
                     status.directory(),
+                    List.of(),
                     List.of(),
                     List.of(),
                     List.of(),

@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -224,9 +223,6 @@ final class TokenLifecycleTest {
     }
 
     private String runCommand(int expectedExitCode, String... arguments) {
-        return CommandRunner.runCommand(
-                expectedExitCode,
-                Stream.concat(Stream.of(arguments), Stream.of("--cluster", clusterFile.toString()))
-                        .toArray(String[]::new));
+        return CommandRunner.runCommand(expectedExitCode, clusterFile, arguments);
     }
 }

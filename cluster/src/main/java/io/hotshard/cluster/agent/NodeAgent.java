@@ -63,7 +63,7 @@ public final class NodeAgent {
 
     private final int nodeId;
     private final ClusterState initialState;
-    private final ControlOptions options;
+
     private final ShardEnvironment environment;
     private final NodeHost host;
     private final NodeFiles files;
@@ -79,6 +79,7 @@ public final class NodeAgent {
     private final DirectoryConnection directoryConnection = new DirectoryConnection();
     private final Map<String, SettingRecord> announcedSettings = new HashMap<>();
     private final SortedMap<String, Long> pendingSettingVersions = new TreeMap<>();
+    private ControlOptions options;
     private ClusterState state;
     private WitnessSelector witnessSelector;
     private @Nullable Controller controller;
@@ -117,6 +118,15 @@ public final class NodeAgent {
 
     public ClusterState getState() {
         return state;
+    }
+
+    /** newOptions must have the same poll interval, memory and disk space. */
+    public void updateOptions(ControlOptions newOptions) {
+        options = newOptions;
+        reports.setOptions(newOptions);
+        if (controller != null) {
+            controller.updateOptions(newOptions);
+        }
     }
 
     /** Returns the hot partitions that leaders last reported to this node. */

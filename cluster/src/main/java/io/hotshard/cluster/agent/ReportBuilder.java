@@ -32,7 +32,7 @@ final class ReportBuilder {
     /** A leader's report as of timeMs, and the start of the interval over which its call rate is being measured. */
     private record Sample(LeaderReport report, long timeMs, long rateStartMs, long rateStartReplyCount) {}
 
-    private final ControlOptions options;
+    private ControlOptions options;
     private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
     private NodeReport report;
     private int busyPercent;
@@ -218,5 +218,9 @@ final class ReportBuilder {
 
     private static boolean hasChanged(long previous, long current, long minChange) {
         return Math.abs(current - previous) > Math.max(minChange, previous / MIN_CHANGE_DIVISOR);
+    }
+
+    void setOptions(ControlOptions newOptions) {
+        options = newOptions;
     }
 }

@@ -28,7 +28,7 @@ public final class ClusterView {
 
     private record ReportedSize(long rowBytes, long sinceMs) {}
 
-    private final ControlOptions options;
+    private ControlOptions options;
     private final SortedMap<Integer, NodeReport> reportsByNodeId = new TreeMap<>();
     private final Map<Integer, LeaderReport> leadersByShardId = new HashMap<>();
     private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
@@ -72,6 +72,11 @@ public final class ClusterView {
                         && !isLive(node.nodeId())
                         && getUnresponsiveDurationMs(node.nodeId())
                                 < MAX_REROUTING_TIMEOUTS * options.getChildTimeoutMs());
+    }
+
+    void setOptions(ControlOptions newOptions) {
+        options = newOptions;
+        moveBackoff.setOptions(newOptions);
     }
 
     public ControlOptions getOptions() {

@@ -147,6 +147,12 @@ public final class Controller {
         }
     }
 
+    /** Replaces the delays and thresholds of the policies. */
+    public void updateOptions(ControlOptions newOptions) {
+        view.setOptions(newOptions);
+        inputChanged = true;
+    }
+
     public void handleLostRecords(StateDelta records) {
         lostRecords = records;
         inputChanged = true;

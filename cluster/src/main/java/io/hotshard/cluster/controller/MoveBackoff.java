@@ -10,7 +10,7 @@ final class MoveBackoff {
 
     private record Refusals(int refusalCount, long retryTimeMs) {}
 
-    private final ControlOptions options;
+    private ControlOptions options;
     private final Map<Integer, Refusals> refusalsByShardId = new HashMap<>();
 
     MoveBackoff(ControlOptions options) {
@@ -39,5 +39,9 @@ final class MoveBackoff {
 
     void clearRefusals(int sourceShardId) {
         refusalsByShardId.remove(sourceShardId);
+    }
+
+    void setOptions(ControlOptions newOptions) {
+        options = newOptions;
     }
 }

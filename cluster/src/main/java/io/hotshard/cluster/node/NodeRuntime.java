@@ -39,7 +39,6 @@ public final class NodeRuntime implements NodeHost {
     /** A repair or an isolation can give a running node further replicas. */
     private static final int SPARE_REPLICA_COUNT = 2;
 
-    private final NodeOptions options;
     private final NodePlatform platform;
     private final MemoryBudget memoryBudget;
     private final DiskBudget diskBudget = new DiskBudget();
@@ -55,6 +54,7 @@ public final class NodeRuntime implements NodeHost {
     /** Guarded by this. */
     private Set<String> pausedFunctionNames;
 
+    private volatile NodeOptions options;
     private volatile Catalog catalog;
     private volatile ClusterState state;
     private volatile List<HotPartitions> hotPartitions = List.of();
@@ -175,6 +175,26 @@ public final class NodeRuntime implements NodeHost {
                 dataReplicas,
                 (replica, onFinished) -> {
                     replica.updateCatalog(newCatalog);
+                    onFinished.run();
+                },
+                onUpdated);
+    }
+
+    /**
+     * Replaces the options that can change without a restart, for present and future replicas. onUpdated then runs on any
+     * thread. The agent's thread, or any before the agent's start.
+     */
+    public void updateOptions(NodeOptions newOptions, Runnable onUpdated) {
+        options = newOptions;
+        agent.updateOptions(newOptions.controlOptions());
+        Consumer<ShardReplica> settings = replica -> {
+            replica.updateOptions(newOptions.shardOptions());
+            replica.watchCpuSpeed(platform::getCpuSpeed, newOptions.slowLeaderPercent());
+        };
+        runOnReplicas(
+                getReplicas(),
+                (replica, onFinished) -> {
+                    replica.updateSettings(settings);
                     onFinished.run();
                 },
                 onUpdated);

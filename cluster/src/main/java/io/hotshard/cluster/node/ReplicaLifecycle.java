@@ -51,6 +51,9 @@ public final class ReplicaLifecycle {
     /** A replica that is being opened has read its catalog already, so it gets this one afterwards. */
     private @Nullable Catalog latestCatalog;
 
+    /** Likewise for the node's settings. */
+    private Consumer<ShardReplica> latestSettings = _ -> {};
+
     private String closedReason = "loading";
     private long openedNs;
 
@@ -210,6 +213,14 @@ public final class ReplicaLifecycle {
         runGuarded(this::applyLatestCatalog);
     }
 
+    void updateSettings(Consumer<ShardReplica> settings) {
+        latestSettings = settings;
+        ShardReplica current = replica;
+        if (current != null) {
+            runGuarded(() -> settings.accept(current));
+        }
+    }
+
     private void applyLatestCatalog() {
         if (replica != null && latestCatalog != null) {
             replica.updateCatalog(latestCatalog);
@@ -268,6 +279,7 @@ public final class ReplicaLifecycle {
             replica = opened;
             changeState(ReplicaState.OPEN);
             runGuarded(this::applyLatestCatalog);
+            updateSettings(latestSettings);
         }
     }
 

@@ -33,7 +33,7 @@ final class RequestExpiry {
     private final ShardTime time;
     private final ResultStore results;
     private final long clusterCreationTimeMs;
-    private final long retentionMs;
+    private long retentionMs;
     private long floorMs;
     private long formerFloorMs = NO_FLOOR;
     private TimestampSet usedTimestamps = TimestampSet.EMPTY;
@@ -91,6 +91,11 @@ final class RequestExpiry {
     static TimestampSet addTimestamp(TimestampSet timestamps, long timestampMs, long endMs) {
         long startMs = timestampMs - timestampMs % RESOLUTION_MS;
         return timestamps.withInterval(startMs, Math.min(startMs + RESOLUTION_MS, endMs));
+    }
+
+    /** A longer retention lowers no floor, since the results below it are deleted. */
+    void setRetentionMs(long newRetentionMs) {
+        retentionMs = newRetentionMs;
     }
 
     long getFloorMs() {

@@ -59,6 +59,10 @@ public final class ShardMetadata {
         lineage = new ShardLineage(rows);
     }
 
+    public void setResultRetentionMs(long retentionMs) {
+        expiry.setRetentionMs(retentionMs);
+    }
+
     /** Returns the expiry floor in rows, or Long.MIN_VALUE before the first batch. */
     public static long readExpiryFloorMs(RowStore rows, ByteWriter scratch) {
         scratch.clear();

@@ -15,7 +15,7 @@ final class EpochRequester {
     static final long REQUEST_INTERVAL_NS = 100_000_000;
 
     private final ShardLinks links;
-    private final long hotRowCount;
+    private long hotRowCount;
 
     /** One more failure then stops this shard, and each new leader of an owner would wait for it to answer a fence. */
     private final BooleanSupplier hasArbiter;
@@ -27,7 +27,11 @@ final class EpochRequester {
     EpochRequester(ShardLinks links, int hotRowsPerSecond, BooleanSupplier hasArbiter) {
         this.hasArbiter = hasArbiter;
         this.links = links;
-        this.hotRowCount = hotRowsPerSecond * REQUEST_INTERVAL_NS / TimeUnit.SECONDS.toNanos(1);
+        setHotRate(hotRowsPerSecond);
+    }
+
+    void setHotRate(int hotRowsPerSecond) {
+        hotRowCount = hotRowsPerSecond * REQUEST_INTERVAL_NS / TimeUnit.SECONDS.toNanos(1);
     }
 
     void recordGrant(ShardLink link, int rowCount, long nowNs) {

@@ -572,4 +572,8 @@ public final class Loans {
     public int countUnacknowledgedReturns() {
         return borrower.countOutboxRows();
     }
+
+    public void setHotBorrowerRate(int rowsPerSecond) {
+        epochRequester.setHotRate(rowsPerSecond);
+    }
 }

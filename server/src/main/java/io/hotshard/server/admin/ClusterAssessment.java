@@ -98,7 +98,8 @@ final class ClusterAssessment {
                 listIsolations(),
                 describeOperations(),
                 hotPartitions,
-                quarantines);
+                quarantines,
+                SettingValues.listDifferences(reportsByNodeId));
     }
 
     private ShardSummary addCpuProblem(ShardSummary summary) {
@@ -164,6 +165,7 @@ final class ClusterAssessment {
                 report != null && report.warmingUp(),
                 cpus.isSlow(node.nodeId()),
                 report == null ? null : report.applicationVersion(),
+                report == null ? null : report.release(),
                 error,
                 dependentShardIds.isEmpty(),
                 dependentShardIds);

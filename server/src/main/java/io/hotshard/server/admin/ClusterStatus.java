@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param operations the deploy and the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
  * @param quarantines describes each function that is refused because it blocked a node
+ * @param settingDifferences the settings that are not equal on all reachable nodes
  */
 public record ClusterStatus(
         Verdict verdict,
@@ -30,7 +31,8 @@ public record ClusterStatus(
         List<IsolationSummary> isolations,
         List<String> operations,
         List<HotPartitionSummary> hotPartitions,
-        List<String> quarantines) {
+        List<String> quarantines,
+        List<SettingValues> settingDifferences) {
     /** Returns whether every shard serves, has its history, and has only verified replicas that have caught up. */
     @JsonProperty
     public boolean healthy() {
@@ -66,6 +68,7 @@ public record ClusterStatus(
      * @param warmingUp whether the JIT is still compiling the request path, so that the node would be a slow leader
      * @param slowCpu whether the node has at most half of the nodes' median CPU speed
      * @param applicationVersion 0 until the first deploy; null if the node gave no report
+     * @param release null if the node did not report it
      * @param error why the node gave no report, or null
      * @param restartSafe whether every shard of the node has a majority of replicas on other nodes that are verified and
      *     caught up, reach each other, and have disk space and the application
@@ -80,6 +83,7 @@ public record ClusterStatus(
             boolean warmingUp,
             boolean slowCpu,
             @Nullable Long applicationVersion,
+            @Nullable String release,
             @Nullable String error,
             boolean restartSafe,
             List<Integer> dependentShardIds) {

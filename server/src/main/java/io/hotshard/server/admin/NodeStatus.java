@@ -6,6 +6,7 @@ import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node reports about itself.
@@ -17,6 +18,8 @@ import java.util.Optional;
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure
  * @param quarantines describes each function that the node refuses to run
  * @param lastHotPartitions what the leaders of shards last told this node
+ * @param release null from a release that does not report it, as is settings
+ * @param settings the values that node.json or the cluster gives, by key
  */
 public record NodeStatus(
         int nodeId,
@@ -32,7 +35,9 @@ public record NodeStatus(
         List<ClosedShard> closedShards,
         List<String> quarantines,
         List<HotPartitions> lastHotPartitions,
-        Map<ErrorCode, Long> httpErrorCounts) {
+        Map<ErrorCode, Long> httpErrorCounts,
+        @Nullable String release,
+        @Nullable Map<String, Long> settings) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

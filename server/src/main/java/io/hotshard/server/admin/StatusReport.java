@@ -10,12 +10,16 @@ import io.hotshard.server.admin.ClusterStatus.ZoneSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a cluster's status for a terminal. */
 public final class StatusReport {
     private static final String NODE_ROW = "%-5s %-24s %-12s %-8s %s";
+    private static final String RELEASE_ROW = "%-40s %s";
     private static final String ZONE_ROW = "%-16s %-6s %s";
     private static final String HOT_PARTITION_ROW = "%-30s %-6s %-7s %9s %9s %11s %9s %7s %7s";
     private static final String SHARD_ROW = "%-8s %-7s %-6s %-12s %-7s %s";
@@ -44,6 +48,12 @@ public final class StatusReport {
         lines.add("");
         lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "VERSION", "RESTART"));
         status.nodes().forEach(node -> lines.add(formatNode(node)));
+        addReleases(status, lines);
+        if (!status.settingDifferences().isEmpty()) {
+            lines.add("");
+            lines.add("SETTINGS THAT DIFFER");
+            status.settingDifferences().forEach(setting -> lines.add(setting.key() + ": " + setting.formatValues()));
+        }
         if (!status.zones().isEmpty()) {
             lines.add("");
             lines.add(ZONE_ROW.formatted("ZONE", "NODES", "RESTART"));
@@ -73,6 +83,21 @@ public final class StatusReport {
 
     public static String formatShardName(int shardId) {
         return "shard " + shardId + (shardId == DirectoryShard.SHARD_ID ? " (the directory)" : "");
+    }
+
+    private static void addReleases(ClusterStatus status, List<String> lines) {
+        Map<String, List<Integer>> nodeIdsByRelease = status.nodes().stream()
+                .filter(NodeSummary::reachable)
+                .collect(Collectors.groupingBy(
+                        node -> Objects.requireNonNullElse(node.release(), "unknown"),
+                        TreeMap::new,
+                        Collectors.mapping(NodeSummary::nodeId, Collectors.toList())));
+        if (!nodeIdsByRelease.isEmpty()) {
+            lines.add("");
+            lines.add(RELEASE_ROW.formatted("RELEASE", "NODES"));
+            nodeIdsByRelease.forEach((release, nodeIds) -> lines.add(
+                    RELEASE_ROW.formatted(release, nodeIdsByRelease.size() == 1 ? "all that are reachable" : nodeIds)));
+        }
     }
 
     private static String formatVerdict(ClusterStatus status) {

@@ -89,6 +89,7 @@ final class Surveyor {
                             false,
                             false,
                             null,
+                            null,
                             errors.getOrDefault(node.id(), e.getMessage()),
                             false,
                             List.of()))
@@ -100,6 +101,7 @@ final class Surveyor {
                             List.of(),
                             List.of(),
                             null,
+                            List.of(),
                             List.of(),
                             List.of(),
                             List.of(),

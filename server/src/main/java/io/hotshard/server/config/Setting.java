@@ -69,6 +69,29 @@ public enum Setting {
         return key;
     }
 
+    /** Returns whether {@link ClusterSettings} can change it on running nodes. */
+    public boolean isClusterWide() {
+        return switch (this) {
+            case DRAIN_TIMEOUT_MS,
+                    RESULT_RETENTION_MS,
+                    CHANGE_RETENTION_MS,
+                    ARBITER_DELAY_MS,
+                    REPAIR_DELAY_MS,
+                    BALANCE_DELAY_MS,
+                    HOT_CALLS_PER_SECOND,
+                    ISOLATION_DELAY_MS,
+                    SLOW_LEADER_PERCENT,
+                    HOT_BORROWER_ROWS_PER_SECOND,
+                    ELECTION_TIMEOUT_MS -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether its default follows from the machine's cores or memory. */
+    public boolean hasMachineDefault() {
+        return this == EVENT_LOOP_COUNT || this == ROW_MEMORY_BYTES || this == RESULT_MEMORY_BYTES;
+    }
+
     public long getDefaultValue() {
         return defaultValue.getAsLong();
     }

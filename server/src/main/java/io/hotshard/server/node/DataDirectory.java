@@ -37,7 +37,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String UNFINISHED_FORMAT_FILE_NAME = "format.unfinished";
 
     /** A release that changes any stored format raises this, so that earlier releases refuse the whole directory. */
-    private static final int LAYOUT_VERSION = 4;
+    public static final int LAYOUT_VERSION = 4;
 
     private final Path path;
     private final String owner;

@@ -18,11 +18,13 @@ import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.cluster.node.SettingListener;
+import io.hotshard.server.ReleaseName;
 import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.access.TokenList;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
 import io.hotshard.server.application.ExecutionGuard;
+import io.hotshard.server.config.ClusterSettings;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.http.HttpAdmission;
@@ -113,6 +115,10 @@ public final class Node implements AutoCloseable {
             throw e;
         }
         node.peers.probeOwnAddress(config.getAddress());
+        // No replica may open with settings that the cached state overrides.
+        node.platform.applyClusterSettings(() -> {});
+        node.runtime.addSettingListener(
+                ClusterSettings.SETTING_NAME, (_, onApplied) -> node.platform.applyClusterSettings(onApplied));
         // The platform has applied the tokens of a state before its settings are announced.
         node.runtime.addSettingListener(TokenList.SETTING_NAME, (_, onApplied) -> onApplied.run());
         node.runtime.startAgent();
@@ -246,7 +252,7 @@ public final class Node implements AutoCloseable {
         for (ReplicaLifecycle replica : runtime.getReplicas()) {
             runtime.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
         }
-        long timeoutMs = config.getSetting(Setting.DRAIN_TIMEOUT_MS);
+        long timeoutMs = platform.getConfig().getSetting(Setting.DRAIN_TIMEOUT_MS);
         // A blocked loop gives no status.
         BooleanSupplier isLeading = () -> collectStatus()
                 .thenApply(status -> status.shards().stream().anyMatch(Node::isHandoverPossible))
@@ -318,7 +324,9 @@ public final class Node implements AutoCloseable {
                 closedShards,
                 ExecutionGuard.describeQuarantines(catalog),
                 runtime.getHotPartitions(),
-                httpCallMonitor.getCounts());
+                httpCallMonitor.getCounts(),
+                ReleaseName.CURRENT,
+                platform.getConfig().settings());
     }
 
     /** Only a leader has followers. */

@@ -1,6 +1,7 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.LeaderThread;
 import io.hotshard.cluster.ShardOptions;
@@ -14,6 +15,7 @@ import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.protocol.Clock;
 import io.hotshard.server.access.TokenAuthority;
+import io.hotshard.server.config.ClusterSettings;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.JvmMemory;
 import io.hotshard.server.config.NodeAddress;
@@ -32,9 +34,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link NodeRuntime} on real threads, files and sockets. Thread-safe. */
 final class ServerPlatform implements NodePlatform {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerPlatform.class);
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final String name;
@@ -53,6 +58,11 @@ final class ServerPlatform implements NodePlatform {
     private final ThreadDisk agentDisk;
     private final NodeRuntime runtime;
     private final TokenAuthority tokens;
+    private final NodeConfig fileConfig;
+
+    /** fileConfig with the cluster-wide settings. */
+    private volatile NodeConfig config;
+
     private final Map<NodeLoop, LeaderThread> leaderThreadsByLoop = new ConcurrentHashMap<>();
 
     /** Belongs to the agent's thread. */
@@ -69,6 +79,8 @@ final class ServerPlatform implements NodePlatform {
             BooleanSupplier warmingUp)
             throws IOException {
         this.name = name;
+        this.fileConfig = config;
+        this.config = config;
         this.nodeId = config.nodeId();
         this.loopIntervalNs = config.getIntSetting(Setting.LOOP_INTERVAL_US) * 1000L;
         this.data = data;
@@ -93,6 +105,27 @@ final class ServerPlatform implements NodePlatform {
 
     NodeRuntime getRuntime() {
         return runtime;
+    }
+
+    NodeConfig getConfig() {
+        return config;
+    }
+
+    /** Applies the cluster-wide settings of the node's state. The agent's thread, or any before the agent's start. */
+    void applyClusterSettings(Runnable onApplied) {
+        try {
+            NodeConfig newConfig = fileConfig.withSettings(
+                    ClusterSettings.readSettings(runtime.getState()).values());
+            if (!newConfig.settings().equals(config.settings())) {
+                config = newConfig;
+                LOGGER.info("The settings are now {}", newConfig.settings());
+                runtime.updateOptions(createOptions(newConfig), onApplied);
+                return;
+            }
+        } catch (IOException | UnsupportedFormatException e) {
+            LOGGER.error("Keeping the previous settings, because the directory's are invalid: {}", e.toString());
+        }
+        onApplied.run();
     }
 
     TokenAuthority getTokens() {

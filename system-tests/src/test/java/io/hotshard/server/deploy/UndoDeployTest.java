@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,11 +160,7 @@ final class UndoDeployTest {
     }
 
     private String runCommand(int expectedExitCode, String... arguments) {
-        Stream<String> clusterOption =
-                Stream.of("--cluster", directory.resolve("cluster/cluster.json").toString());
-        return CommandRunner.runCommand(
-                expectedExitCode,
-                Stream.concat(Stream.of(arguments), clusterOption).toArray(String[]::new));
+        return CommandRunner.runCommand(expectedExitCode, directory.resolve("cluster/cluster.json"), arguments);
     }
 
     private static void assertContains(String expectedText, String output) {
