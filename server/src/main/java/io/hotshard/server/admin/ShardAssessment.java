@@ -284,10 +284,11 @@ final class ShardAssessment {
     }
 
     private String describeOutage(List<Integer> neededNodeIds) {
+        List<Integer> stoppedNodeIds = selectNodeIds(replica -> !replica.hasOpenState() && !replica.arbiter());
         if (hasVerifiedVoterMajority()
                 && !ReplicaSurvey.isMajority(dataSets, selectNodeIds(ReplicaSummary::hasOpenState))) {
             return "unavailable until more of nodes "
-                    + selectNodeIds(replica -> !replica.hasOpenState() && !replica.arbiter())
+                    + stoppedNodeIds
                     + " are back: a majority of its replicas must store each commit, and an arbiter stores no data";
         }
         if (!neededNodeIds.isEmpty()) {
@@ -298,6 +299,10 @@ final class ShardAssessment {
                             .filter(replica -> replica.state() == ReplicaState.CLOSED)
                             .map(replica -> "; " + describeDegradedReplica(replica))
                             .collect(Collectors.joining());
+        }
+        if (!stoppedNodeIds.isEmpty() && hasArbiterWithLatestLog()) {
+            return "unavailable: an arbiter knows entries that no running replica has; start "
+                    + formatNodes(stoppedNodeIds) + ", or see 'hotshard recover'";
         }
         List<Integer> rejoiningNodeIds =
                 selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING && isVoter(replica.nodeId()));
@@ -311,6 +316,18 @@ final class ShardAssessment {
                         + " serving, so check the route to that node's httpUrl")
                 .findFirst()
                 .orElse("electing a leader; if this lasts, check that its nodes can reach each other");
+    }
+
+    /** Such an arbiter refuses every candidate. A leader that only gave no status can still be serving. */
+    private boolean hasArbiterWithLatestLog() {
+        return replicas.stream().noneMatch(replica -> isReportedAsLeader(replica.nodeId()))
+                && replicas.stream()
+                        .filter(ReplicaSummary::hasOpenState)
+                        .max(Comparator.comparingLong(ReplicaSummary::lastTerm)
+                                .thenComparingLong(ReplicaSummary::lastIndex)
+                                .thenComparing(replica -> !replica.arbiter()))
+                        .filter(replica -> replica.arbiter() && isVoter(replica.nodeId()))
+                        .isPresent();
     }
 
     /** After a full restart, a shard waits for a replica that cannot store its leader's data. */
