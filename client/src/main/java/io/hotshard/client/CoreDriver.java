@@ -159,14 +159,14 @@ final class CoreDriver {
         };
         if (eventLoop.inEventLoop()) {
             starter.run();
-            return watcher;
+            return new SystemClockWatch(watcher);
         }
         try {
             eventLoop.execute(starter);
         } catch (RejectedExecutionException e) {
             watcher.deliverError(createClosedCallError());
         }
-        return watcher;
+        return new SystemClockWatch(watcher);
     }
 
     /** Runs action on the event loop. The future fails with UNAVAILABLE if the client is closed. */

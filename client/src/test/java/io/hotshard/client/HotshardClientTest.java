@@ -75,6 +75,7 @@ class HotshardClientTest {
     @Test
     void watchesReadUntilClientCloses() throws InterruptedException {
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        long startNs = System.nanoTime();
         Watch watch =
                 client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(100), new WatchListener<>() {
                     @Override
@@ -89,6 +90,7 @@ class HotshardClientTest {
                 });
         assertEquals(MESSAGE, events.take());
         long firstPollNs = watch.getLastPollStartNs();
+        assertTrue(firstPollNs - startNs >= 0 && System.nanoTime() - firstPollNs >= 0, "firstPollNs=" + firstPollNs);
         while (watch.getLastPollStartNs() == firstPollNs) {
             Thread.sleep(10);
         }

@@ -152,8 +152,14 @@ class BenchCommandTest {
         String watchers =
                 "[{'function':'getAvailability','count':500},{'function':'getSeatMap','count':50,'sectionCount':2}]";
 
-        JsonNode ages = runBench(0, "churn --duration 2 --set watchers=" + watchers.replace('\'', '"'))
-                .get("watchAgesMs");
+        JsonNode report = runBench(0, "churn --duration 2 --set watchers=" + watchers.replace('\'', '"'));
+
+        long sentCount = report.findValues("counts").stream()
+                .flatMap(JsonNode::valueStream)
+                .mapToLong(JsonNode::asLong)
+                .sum();
+        assertTrue(report.at("/audit/callCount").asLong() > sentCount, "the audit has no watched result");
+        JsonNode ages = report.get("watchAgesMs");
 
         assertTrue(ages.at("/getAvailability/p50").asDouble() > 0, ages.toString());
         assertTrue(ages.at("/getSeatMap/p50").asDouble() > 0, ages.toString());

@@ -15,6 +15,11 @@ public final class SystemClock implements Clock {
         return System.nanoTime() - originNs;
     }
 
+    /** Returns the System.nanoTime() at a time of {@link #getMonotonicNs}. */
+    public long convertToNanoTime(long monotonicNs) {
+        return monotonicNs + originNs;
+    }
+
     @Override
     public long getWallTimeMs() {
         return System.currentTimeMillis();
