@@ -28,8 +28,7 @@ final class SimulatedOperator {
         ISOLATE_WITH_RATES,
         END_ISOLATION,
         PUT_SETTING,
-        DESTROY_NODE,
-        EMPTY_DATA_DIRECTORY,
+        DESTROY_NODE, LOSE_ZONE, EMPTY_DATA_DIRECTORY,
         DAMAGE_STATE_CACHE,
         CRASH_IN_AGENT_TASK
     }
@@ -191,7 +190,8 @@ final class SimulatedOperator {
                     destroyedNode.destroyMachine();
                 }
             }
-            case EMPTY_DATA_DIRECTORY -> {
+            case LOSE_ZONE -> loseZone(node);
+ case EMPTY_DATA_DIRECTORY -> {
                 if (reserveDiskDamage(node)) {
                     restartNode(node);
                     node.restoreDisk(DiskImage.EMPTY);
@@ -229,9 +229,24 @@ final class SimulatedOperator {
         scheduleRestart(node::startProcess);
     }
 
+    /** Cuts the power of all nodes in the zone of node. Some outages outlast the repair delay. */
+    private void loseZone(SimulatedNode node) {
+        ClusterState state = cluster.getLatestState();
+        List<SimulatedNode> lostNodes = state.getNodes().stream()
+                .filter(other -> other.zone().equals(state.getNode(node.getNodeId()).zone()))
+                .map(other -> cluster.getNodes().get(other.nodeId()))
+                .toList();
+        lostNodes.forEach(lostNode -> lostNode.crashProcess(true));
+        scheduleRestart(() -> lostNodes.forEach(SimulatedNode::startProcess), events.drawDurationNs(200, 5000));
+    }
+
     private void scheduleRestart(Runnable restart) {
+        scheduleRestart(restart, events.drawDurationNs(10, 2000));
+    }
+
+    private void scheduleRestart(Runnable restart, long delayNs) {
         pendingRestarts.add(restart);
-        events.schedule(events.drawDurationNs(10, 2000), () -> {
+        events.schedule(delayNs, () -> {
             if (!stopped && pendingRestarts.remove(restart)) {
                 restart.run();
             }

@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.directory.PartitionRate;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.PaddedListApplication.GET_PADDING_LENGTH;
 import static io.hotshard.testkit.PaddedListApplication.PUT_PADDING;
@@ -64,6 +66,25 @@ class BalancingSimulationTest {
             hotLoadEnabled = false;
             runFaults(simulation);
             test.waitForState(state -> state.getOwner(HOT_HASH).isGeneral(), TIMEOUT_MS);
+            simulation.runLivenessPhase();
+        }
+    }
+
+    @Test
+    void separatesAnnouncedPartitionsThatExceedTheirRates() {
+        try (ControlledCluster test = createCluster(9, 0, 3)) {
+            Simulation simulation = startSimulation(test);
+            List<PartitionRate> rates = LongStream.range(0, 5).mapToObj(id -> new PartitionRate("group:" + id, 10)).toList();
+            assertNull(test.runCommand(0, new Command.IsolatePartitions(rates, 2_500, false, false)));
+            long otherHash = Isolation.hashPartition("group:1");
+            test.waitForState(state -> state.getOwner(HOT_HASH).ranges().size() == rates.size(), TIMEOUT_MS);
+            scheduleHotWrites(test);
+            runFaults(simulation);
+
+            test.waitForState(
+                    state -> state.getOwner(HOT_HASH).isShared() && state.getOwner(otherHash).isShared() && !state.getOwner(HOT_HASH).equals(state.getOwner(otherHash)),
+                    TIMEOUT_MS);
+            hotLoadEnabled = false;
             simulation.runLivenessPhase();
         }
     }
@@ -170,6 +191,16 @@ class BalancingSimulationTest {
                         : otherPartitionIds.get(random.nextInt(otherPartitionIds.size()));
                 test.cluster.getRequests().submitCall(GET_PADDING_LENGTH, new Partition(partitionId), null);
                 scheduleHotLoad(test, otherPartitionIds);
+            }
+        });
+    }
+
+    /** Writes each of the partitions 0 and 1 about 1,500 times a second. */
+    private void scheduleHotWrites(ControlledCluster test) {
+        test.events.schedule(EventQueue.MS / 3, () -> {
+            if (hotLoadEnabled) {
+                test.cluster.getRequests().submitCall(PUT_PADDING, new Padding(random.nextInt(2), ""), null);
+                scheduleHotWrites(test);
             }
         });
     }

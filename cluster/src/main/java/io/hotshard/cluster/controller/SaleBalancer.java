@@ -71,7 +71,7 @@ final class SaleBalancer implements Policy {
         }
     }
 
-    /** Gives one partition a new shard, if nodes have the capacity. Others can follow it there. */
+    /** Gives one partition a new shard, if its nodes have the capacity or are less overloaded. Others can follow it there. */
     private static void splitShard(ClusterView view, Plan plan, ShardRecord source) {
         ShardRecord part = source.isolations().stream()
                 .map(isolation -> source.withIsolations(List.of(isolation), source.nodeCallsPerSecond()))
@@ -84,7 +84,8 @@ final class SaleBalancer implements Policy {
             ClusterState state = trial.getState();
             ShardRecord shard = Objects.requireNonNull(
                     state.findIsolatingShard(part.isolations().getFirst().getHash()));
-            if (SaleLoads.isWithin(new SaleLoads(state).computePeakLoad(shard), 1)) {
+            double maxLoad = Math.max(1, new SaleLoads(plan.getState()).computePeakLoad(source) - MIN_LOAD_GAIN);
+            if (SaleLoads.isWithin(new SaleLoads(state).computePeakLoad(shard), maxLoad)) {
                 plan.putIsolatingShard(shard);
             }
         }
