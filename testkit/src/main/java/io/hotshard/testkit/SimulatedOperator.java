@@ -28,7 +28,9 @@ final class SimulatedOperator {
         ISOLATE_WITH_RATES,
         END_ISOLATION,
         PUT_SETTING,
-        DESTROY_NODE, LOSE_ZONE, EMPTY_DATA_DIRECTORY,
+        DESTROY_NODE,
+        LOSE_ZONE,
+        EMPTY_DATA_DIRECTORY,
         DAMAGE_STATE_CACHE,
         CRASH_IN_AGENT_TASK
     }
@@ -191,7 +193,7 @@ final class SimulatedOperator {
                 }
             }
             case LOSE_ZONE -> loseZone(node);
- case EMPTY_DATA_DIRECTORY -> {
+            case EMPTY_DATA_DIRECTORY -> {
                 if (reserveDiskDamage(node)) {
                     restartNode(node);
                     node.restoreDisk(DiskImage.EMPTY);
@@ -233,7 +235,8 @@ final class SimulatedOperator {
     private void loseZone(SimulatedNode node) {
         ClusterState state = cluster.getLatestState();
         List<SimulatedNode> lostNodes = state.getNodes().stream()
-                .filter(other -> other.zone().equals(state.getNode(node.getNodeId()).zone()))
+                .filter(other ->
+                        other.zone().equals(state.getNode(node.getNodeId()).zone()))
                 .map(other -> cluster.getNodes().get(other.nodeId()))
                 .toList();
         lostNodes.forEach(lostNode -> lostNode.crashProcess(true));

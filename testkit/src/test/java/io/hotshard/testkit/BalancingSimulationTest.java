@@ -1,17 +1,17 @@
 package io.hotshard.testkit;
 
-import io.hotshard.cluster.directory.PartitionRate;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.PaddedListApplication.GET_PADDING_LENGTH;
 import static io.hotshard.testkit.PaddedListApplication.PUT_PADDING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.testkit.PaddedListApplication.Padding;
 import io.hotshard.testkit.PaddedListApplication.Partition;
@@ -74,7 +74,9 @@ class BalancingSimulationTest {
     void separatesAnnouncedPartitionsThatExceedTheirRates() {
         try (ControlledCluster test = createCluster(9, 0, 3)) {
             Simulation simulation = startSimulation(test);
-            List<PartitionRate> rates = LongStream.range(0, 5).mapToObj(id -> new PartitionRate("group:" + id, 10)).toList();
+            List<PartitionRate> rates = LongStream.range(0, 5)
+                    .mapToObj(id -> new PartitionRate("group:" + id, 10))
+                    .toList();
             assertNull(test.runCommand(0, new Command.IsolatePartitions(rates, 2_500, false, false)));
             long otherHash = Isolation.hashPartition("group:1");
             test.waitForState(state -> state.getOwner(HOT_HASH).ranges().size() == rates.size(), TIMEOUT_MS);
@@ -82,7 +84,9 @@ class BalancingSimulationTest {
             runFaults(simulation);
 
             test.waitForState(
-                    state -> state.getOwner(HOT_HASH).isShared() && state.getOwner(otherHash).isShared() && !state.getOwner(HOT_HASH).equals(state.getOwner(otherHash)),
+                    state -> state.getOwner(HOT_HASH).isShared()
+                            && state.getOwner(otherHash).isShared()
+                            && !state.getOwner(HOT_HASH).equals(state.getOwner(otherHash)),
                     TIMEOUT_MS);
             hotLoadEnabled = false;
             simulation.runLivenessPhase();

@@ -41,11 +41,13 @@ final class PolicyConvergenceTest {
         model.awaitsNewMembers = true;
         model.backgroundCallsPerSecond = random.nextInt(10_000);
         model.runFor(1);
-        for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
+        for (int remaining = random.nextInt(1, 16); remaining > 0; remaining--) {
+            model.completesChanges = random.nextInt(3) == 0;
             injectEvent(model, random);
             model.runFor(random.nextBoolean() ? random.nextInt(3) : random.nextInt(30));
         }
 
+        model.completesChanges = true;
         model.runFor(SETTLE_SECONDS, STEP_SECONDS);
         ClusterState settledState = model.state;
         model.runFor(QUIET_SECONDS, STEP_SECONDS);
@@ -62,7 +64,13 @@ final class PolicyConvergenceTest {
         int nodeId = random.nextInt(nodeCount);
         String partition = "event:" + random.nextInt(PARTITION_COUNT);
         switch (random.nextInt(10)) {
-            case 0, 1 -> model.deadNodeIds.add(nodeId);
+            case 0 -> model.deadNodeIds.add(nodeId);
+            case 1 ->
+                model.state.getShards().stream()
+                        .filter(shard -> !shard.replicas().isStable())
+                        .findFirst()
+                        .ifPresent(shard ->
+                                model.deadNodeIds.add(shard.getDataNodeIds().getLast()));
             case 2 -> model.deadNodeIds.remove(nodeId);
             case 3, 4 ->
                 tryCommand(
