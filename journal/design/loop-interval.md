@@ -39,3 +39,5 @@ Real servers have slower commits than these nodes, and so should gain less.
 Six local nodes at 667 calls/s each shared four cores with the generator. One loop instead of two, and `batchIntervalUs=4000`, changed nothing: the
 cores were saturated, which already coalesces. One log per node was not built. With one shard per node, it could save a sync only where two of the
 three replicas' syncs overlap. The spare follower's deferral is eight commit latencies, so it is above 20 ms on real servers, and now longer.
+A record of the commit index costs each replica at most one fsync per heartbeat, about a tenth of a node's fsyncs and so 1 to 2% of its CPU time (an estimate). Sharing
+it with the next batch (72668c47) stays reverted; why that broke the witness tests was not diagnosed.

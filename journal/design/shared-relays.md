@@ -40,6 +40,38 @@ latency, so that they share a packet. Each row is the second second of one seed.
 An owner's cost no longer depends on the number of hot shards. Its disk tasks never did, because its own batch interval limits them. A relay
 still has about 250 packets/s for each leader. The price is 10 ms of the median. The p99 is that of the model's stalls of up to 100 ms.
 
+At the tour's size, with 225 ordinary servers, 8 hot shards of 80,000 attempts/s each, 3 groups of 17 relays, 320 clients and 150,000 background calls/s,
+the third second had a paid p50/p99 of 63/140, and the worst shard a p99 of 166. All connections were open, as those of announced sales are on real servers.
+
+| Role | Packets/s | CPU | Disk tasks/s |
+|---|---|---|---|
+| Ordinary server | 3,530, of which 680 with relays | 21% | 347 |
+| Relay | 7,500 | 37%, and at most 46% | 0 |
+| Hot leader | 2,640 | 43% | 246 |
+
+The model counts no bare TCP acknowledgements, and charges 2 us for a call. So the relays have the least room, and more groups are what gives them some.
+Without those connections a relay had 9,100 packets/s, and one 83% of its CPU, while the frames still took the grid.
+
+## Wallets that several dates need
+
+Four hot shards on the smaller cluster, at 57,000 attempts/s in all.
+
+| Fans | Latency | Relay's packets/s |
+|---|---|---|
+| 2 million, chosen uniformly | 60/124 | 7,030 |
+| 20,000, so that each wallet is lent four times a second | 67/146 | 7,330 |
+| Every fan tries two dates at the same instant | 81/170 | 7,170 |
+| Four dates | 120/235 | 7,390 |
+| The same without early grants | 133/261 | 7,130 |
+
+No call failed, and no cost grew. Each further date waits about 40 ms for the wallet: the borrower's batch, its commit, the relay's cycle and
+the owner's commit. Only the last could be saved, by granting a returned row early, which the [fence](early-grants.md) forbids. So nothing was changed.
+The `tour` workload repeats half of its fans within a second, which is less contention than the second row.
+
+The 200 ms hold of [uncontended grants](loans-from-several-owners.md) concerns only calls with several owners. With two wallets per order, it made no
+difference against 50 ms: 59/112 and 55/99 against 58/109 and 59/108 in two seconds, and 64/135 and 67/135 against 64/145 and 63/138 with 20,000 fans.
+That model's leaders were not saturated, which is the case that it was added for.
+
 ## What failed
 
 The client first counted any call on the relay's connection as another shard's. A relay in a small cluster also leads a shard, whose direct
