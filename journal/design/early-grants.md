@@ -44,6 +44,22 @@ them and 77 without (one leader, 24 s each).
 With a wallet shard's leader killed under `churn` on one machine, no paid order took more than 70 ms; with it paused, 289 ms
 (one run each).
 
+## Off by default
+A power loss that destroyed one hot replica made every wallet unavailable until `recover`, because all owners awaited fences. So early grants were to stay on
+only if they gained over 15% in the paid p99 or in capacity on real servers. They did not.
+
+`churn` at 80,000 attempts/s on two-core servers with 42 shards (be72cad2). Each run had another leader, which was killed after 20 s. Latencies are in ms.
+
+| Early grants | Paid p50/p99 of three runs | A typical second's p99 before the kill | A wallet server's cores; packets/s |
+|---|---|---|---|
+| On | 60/133; 62/122; 76/281 | 105; 106; 135 | 0.76; 3,650 |
+| Off | 68/762, with a slow successor; 48/111; 59/133 | 104; 92; 100 | 0.81; 4,100 |
+
+With the [loan cycle](loan-cycle.md), a grant must only be back before the next cycle, and a commit usually fits into that time. Capacity was not compared there.
+In the simulator, three hot shards on shared relays had 44/83 with early grants and 52/94 without.
+
+The mechanism stays behind `hotBorrowerRowsPerSecond`. Released data can hold open epochs, so the fences and the copies, which are most of it, are needed to open that data.
+
 ## Commits for loans alone
 With 2,000 background calls/s, each acquire and return still started a commit on its owner. A batch for which no call
 waits now stays open for up to 10 ms, unless a checkpoint is in progress, which advances only between batches.

@@ -30,10 +30,11 @@ public record ShardOptions(
         ChangeRetention changeRetention) {
     private static final int MIB = 1024 * 1024;
     /**
-     * About a tenth of an on-sale. An owner's failover depends on each of its hot borrowers, so ordinary traffic should
-     * stay below this. See journal/design/early-grants.md.
+     * Early grants are off. They save a paid order one commit, but did not lower its p99 on real servers, and an owner's
+     * failover then depends on each of its hot borrowers. Set 20,000, about a tenth of an on-sale, where the median
+     * latency matters more. See journal/design/early-grants.md.
      */
-    private static final int DEFAULT_HOT_BORROWER_ROWS_PER_SECOND = 20_000;
+    private static final int DEFAULT_HOT_BORROWER_ROWS_PER_SECOND = Integer.MAX_VALUE;
 
     /** Takes the default of hotBorrowerRowsPerSecond, and retains no compacted log. */
     public ShardOptions(
