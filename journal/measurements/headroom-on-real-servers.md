@@ -39,9 +39,27 @@ The next runs had 8 relays. Each ran once, on another leader, so they do not ran
 - One hot leader's speed fell from 3,055 to 1,386 under load. It handed over 2.6 s after the start. An idle measurement does not predict steal.
 - Ordinary servers made 184 transfers in four minutes, so lightly loaded leaders got a higher threshold. That was not run here.
 - In one attempt a machine died just after the first start, and `isolate` wrongly reported that the directory had no leader.
-- Early grants were not compared.
 
 ## The start of a sale
 
 **Question.** Which machine builds the first seconds' backlog, and does a second crowd on the same leader build it again? If not, the cause is
 compilation or first-touch memory. If so, it is the clients' move to relays. One machine has neither the steal nor the packet costs to show it.
+
+**Method.** `be72cad2` on 14 ordinary two-core servers with 112 shards, 14 reserved ones and 6 generators. A crowd of 80,000 attempts/s came for 12 s,
+and again after 25 s. Both audits passed.
+
+| Slow-leader handover | Paid p99 in the first crowd's first seconds | In the second crowd's |
+|---|---|---|
+| On | 334, 1,171, 230, 104 | 87, 123, 101, 104, on a replica that had never led |
+| Off | 250, 179, 102, 107 | 138, 117, 106, 102 |
+
+The leader built no backlog. It used 0.75 cores and 2,500 packets/s. The slow second was one ordinary server's, which had 0.56 cores of steal.
+[The causes and their fixes](../design/sale-start.md) have their own entry. A handover 0.4 s after the start showed a
+[fault in its confirmation](../design/slow-leaders.md#what-failed).
+
+## 300 servers and 1,000 machines
+
+**Questions.** The smaller clusters had at most 120 wallet shards on 40 servers, no stored history and a twelfth of the background.
+
+1. Do T1, T2, T5, T10 and T11 hold on 300 servers with 400 GB, for three different hot leaders? Does the handover stay quiet there?
+2. Does `largest.json` now run on 1,000 machines? The simulator has no tunnel, no steal and no JIT, and the only real attempt collapsed.
