@@ -19,6 +19,7 @@
     <module>server</module>
     <module>cli</module>
     <module>archive</module>
+    <module>kafka</module>
     <module>testkit</module>
     <module>ticketing</module>
     <module>bench</module>

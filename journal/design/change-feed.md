@@ -36,6 +36,12 @@ Checking the cursor's position as `LocalHistory` does was not enough. These case
 | The directory is restored without the shard that the cursor names. The consumer waited for it forever. | `RangeRecoverySimulationTest`, 1 of 15 seeds | `HISTORY_LOST` after 30 s of directories without that shard |
 | A new shard gets the ID of such a shard, while a cursor waits for an arrival there | Reading, after the previous one | The cursor expires if no replica knows the move |
 
+## Kafka Connect
+
+The connector reads the HTTP route, so its plugin has only Jackson, and runs on a worker's Java 17. A page's changes carry the previous cursor as their offset, and a last record
+the new one. Without transactions, a worker therefore stores a cursor only after the whole page. A page that ends early is discarded before it becomes records.
+`KafkaConnectTest` kills a real worker and restarts the node. The module is not in the release archive, so that `bin/hotshard` builds without downloading Kafka.
+
 ## Checks
 
 Half of the simulator's seeds run a `FeedChecker`, and so do the simulations of data loss and range recovery. One consumer reads from the empty cluster on. Others read slices, start

@@ -21,7 +21,9 @@ import picocli.CommandLine.Option;
 final class ArchiveCommand {
     private ArchiveCommand() {}
 
-    @Command(name = "run", description = "Archives the shards' logs until it is stopped. Requires the admin token.")
+    @Command(
+            name = "run",
+            description = "Archives the shards' logs until it is stopped. Needs a token with the scope export.")
     @SuppressWarnings("NullAway.Init") // picocli injects the fields.
     static final class RunCommand extends ClusterCommand {
         @Mixin

@@ -1,0 +1,113 @@
+package io.hotshard.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTask;
+import org.apache.kafka.connect.source.TransactionContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns each page of one slice into records. Only the last, which holds the page's cursor, advances the offset. */
+@SuppressWarnings("NullAway.Init") // The worker calls start first.
+public final class HotshardSourceTask extends SourceTask {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HotshardSourceTask.class);
+    private static final String CURSOR_KEY = "cursor";
+    private static final long RETRY_DELAY_MS = 500;
+
+    /** Keeps the stored cursor of tables without changes from expiring. */
+    private static final long IDLE_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private ConnectorSettings settings;
+    private ChangeStream stream;
+    private Map<String, String> partition;
+
+    /** That of the last returned page, or empty before the first. A null offset would delete the stored one. */
+    private String cursor;
+
+    private long cursorTimeNs;
+
+    @Override
+    public String version() {
+        return HotshardSourceConnector.readVersion();
+    }
+
+    @Override
+    public void start(Map<String, String> properties) {
+        settings = ConnectorSettings.parseProperties(properties);
+        partition = Map.of("slice", settings.formatSlice());
+        Map<String, Object> offset = context.offsetStorageReader().offset(partition);
+        cursor = offset == null ? "" : String.valueOf(offset.get(CURSOR_KEY));
+        cursorTimeNs = System.nanoTime() - IDLE_CURSOR_INTERVAL_NS;
+        try {
+            stream = new ChangeStream(Path.of(settings.clusterFile()), settings);
+        } catch (IOException e) {
+            throw new ConnectException(
+                    "cannot use the cluster file " + settings.clusterFile() + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public List<SourceRecord> poll() throws InterruptedException {
+        ChangeStream.Page page;
+        try {
+            page = stream.readPage(cursor);
+        } catch (IOException e) {
+            LOGGER.warn("Slice {} continues on the next node: {}", settings.formatSlice(), e.toString());
+            Thread.sleep(RETRY_DELAY_MS);
+            return List.of();
+        }
+        if (page.changes().isEmpty() && System.nanoTime() - cursorTimeNs < IDLE_CURSOR_INTERVAL_NS) {
+            return List.of();
+        }
+        List<SourceRecord> records = new ArrayList<>();
+        page.changes().forEach(change -> records.add(createChangeRecord(change)));
+        cursor = page.cursor();
+        cursorTimeNs = System.nanoTime();
+        SourceRecord cursorRecord = createRecord("cursors", settings.formatSlice(), cursor);
+        records.add(cursorRecord);
+        TransactionContext transactions = context.transactionContext();
+        if (transactions != null) {
+            transactions.commitTransaction(cursorRecord);
+        }
+        return records;
+    }
+
+    @Override
+    public void stop() {
+        if (stream != null) {
+            stream.close();
+        }
+    }
+
+    private SourceRecord createChangeRecord(JsonNode change) {
+        JsonNode row = change.get("row");
+        SourceRecord record = createRecord(
+                change.required("table").asText(),
+                change.required("key").toString(),
+                row == null ? null : row.toString());
+        for (String name : List.of("type", "commitId", "timeMs")) {
+            record.headers().addString("hotshard." + name, change.required(name).asText());
+        }
+        return record;
+    }
+
+    private SourceRecord createRecord(String topicSuffix, String key, @Nullable String value) {
+        return new SourceRecord(
+                partition,
+                Map.of(CURSOR_KEY, cursor),
+                settings.topicPrefix() + "." + topicSuffix,
+                Schema.STRING_SCHEMA,
+                key,
+                Schema.OPTIONAL_STRING_SCHEMA,
+                value);
+    }
+}

@@ -1,0 +1,188 @@
+package io.hotshard.kafka;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.metrics.PluginMetrics;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.ExactlyOnceSupport;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a task against a node that sends prepared streams. */
+final class HotshardSourceTaskTest {
+    private static final String DELETE = """
+            {"type":"DELETE","table":"holds","key":{"id":1},"timeMs":5,"commitId":7}
+            """;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void returnsOnlyWholePagesWhoseLastRecordAdvancesTheOffset() throws Exception {
+        List<String> streams = List.of(
+                DELETE + "{\"type\":\"CURSOR\",\"cursor\":\"second\"}\n" + DELETE + "{\"type\":\"CURSOR\",\"cur",
+                DELETE + "{\"type\":\"ERROR\",\"error\":\"UNAVAILABLE\"}\n",
+                DELETE + "{\"type\":\"ERROR\",\"error\":\"CURSOR_EXPIRED\"}\n");
+        List<String> requests = new CopyOnWriteArrayList<>();
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    requests.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody()
+                            .write(streams.get(requests.size() - 1).getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
+        node.start();
+        try {
+            HotshardSourceTask task =
+                    startTask("http://127.0.0.1:" + node.getAddress().getPort(), null);
+
+            List<SourceRecord> records = task.poll();
+            assertEquals(
+                    List.of("shop.holds", "shop.cursors"),
+                    records.stream().map(SourceRecord::topic).toList());
+            assertEquals(
+                    List.of("first", "second"),
+                    records.stream()
+                            .map(record -> record.sourceOffset().get("cursor"))
+                            .toList());
+            assertEquals("{\"id\":1}", records.getFirst().key());
+            assertNull(records.getFirst().value());
+            assertEquals(List.of(), task.poll());
+            assertEquals(List.of(), task.poll());
+            assertTrue(assertThrows(ConnectException.class, task::poll)
+                    .getMessage()
+                    .startsWith("CURSOR_EXPIRED"));
+            assertTrue(
+                    requests.getFirst().contains("first") && requests.getLast().contains("second"),
+                    requests.toString());
+            task.stop();
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void trustsOnlyTheAuthorityOfTheClusterFile() throws Exception {
+        CertificateBuilder authorities =
+                new CertificateBuilder().subject("CN=authority").setIsCertificateAuthority(true);
+        X509Bundle authority = authorities.buildSelfSigned();
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=node")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(authority);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(identity.toKeyManagerFactory().getKeyManagers(), null, null);
+        HttpsServer node =
+                HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getRequestBody().readAllBytes();
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody()
+                            .write("{\"type\":\"CURSOR\",\"cursor\":\"second\"}\n".getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
+        node.setHttpsConfigurator(new HttpsConfigurator(tls));
+        node.start();
+        try {
+            String url = "https://127.0.0.1:" + node.getAddress().getPort();
+
+            assertEquals(
+                    List.of(),
+                    startTask(url, authorities.buildSelfSigned().getCertificatePEM())
+                            .poll());
+            assertEquals(1, startTask(url, authority.getCertificatePEM()).poll().size());
+            assertThrows(
+                    ConnectException.class,
+                    () -> startTask(url.replace("https", "http"), authority.getCertificatePEM()));
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void refusesUnsafeSettings() {
+        HotshardSourceConnector connector = new HotshardSourceConnector();
+
+        assertEquals(ExactlyOnceSupport.UNSUPPORTED, connector.exactlyOnceSupport(Map.of()));
+        assertEquals(
+                ExactlyOnceSupport.UNSUPPORTED, connector.exactlyOnceSupport(Map.of("transaction.boundary", "poll")));
+        assertTrue(assertThrows(ConfigException.class, () -> connector.start(createProperties(2)))
+                .getMessage()
+                .contains("tasks.max=1"));
+    }
+
+    private Map<String, String> createProperties(int sliceCount) {
+        return Map.of(
+                "hotshard.cluster.file",
+                directory.resolve("cluster.json").toString(),
+                "hotshard.tables",
+                "holds",
+                "hotshard.slice.count",
+                String.valueOf(sliceCount),
+                "topic.prefix",
+                "shop");
+    }
+
+    private HotshardSourceTask startTask(String nodeUrl, String caCertificate) throws IOException {
+        ObjectNode cluster =
+                new ObjectMapper().createObjectNode().put("token", "secret").put("caCertificate", caCertificate);
+        cluster.putArray("nodes").addObject().put("httpUrl", nodeUrl);
+        Files.writeString(directory.resolve("cluster.json"), cluster.toString());
+        HotshardSourceTask task = new HotshardSourceTask();
+        task.initialize(new StoredCursorContext());
+        task.start(createProperties(1));
+        return task;
+    }
+
+    private static final class StoredCursorContext implements SourceTaskContext, OffsetStorageReader {
+        @Override
+        public OffsetStorageReader offsetStorageReader() {
+            return this;
+        }
+
+        @Override
+        public <T> Map<String, Object> offset(Map<String, T> partition) {
+            return Map.of("cursor", "first");
+        }
+
+        @Override
+        public <T> Map<Map<String, T>, Map<String, Object>> offsets(Collection<Map<String, T>> partitions) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Map<String, String> configs() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public PluginMetrics pluginMetrics() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
