@@ -295,6 +295,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
 - [A kill during the first start left a new shard unavailable](bugs/operations/killed-first-start.md)
 - [Names of an application collided with those of the metrics](bugs/operations/metric-name-collisions.md)
+- [Small faults at the edges of a node](bugs/operations/proxies-launcher-and-console.md)
 - [A node was ready while its replicas were rejoining](bugs/operations/ready-before-verification.md)
 - [No partition was hot while most of its calls were refused](bugs/operations/refused-partition-not-hot.md)
 - [A node that returned after its repair stopped creating replicas](bugs/operations/removal-check-never-ends.md)

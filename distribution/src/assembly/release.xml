@@ -132,7 +132,9 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>bench/cluster/**</include>
         <include>bench/peers/**</include>
+        <include>bench/shapes/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>

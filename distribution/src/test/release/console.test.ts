@@ -131,6 +131,39 @@ describe("the web console", { skip }, () => {
     assert.match((await page.locator("#node-grid > .unavailable").first().getAttribute("title")) ?? "", /–$/);
   });
 
+  test("shows the directory, and marks a degraded cell by its shape", async (context) => {
+    const page = await openOverloadedSnapshot(context);
+    assert.match(await page.locator("#worst-shards tr").last().innerText(), /^Directory/);
+    assert.match((await page.locator("#shard-grid > div").last().getAttribute("title")) ?? "", /^Directory/);
+    assert.match(await page.locator("#tiles").innerText(), /directory (healthy|degraded)/);
+    const degradedCell = page.locator("#shard-grid > .degraded").first();
+    assert.match(await degradedCell.evaluate((cell) => getComputedStyle(cell).clipPath), /^polygon/);
+  });
+
+  test("keeps a text selection through updates", async (context) => {
+    const page = await openOverloadedSnapshot(context);
+    await page.locator("#hot-partitions td").first().selectText();
+    await page.waitForResponse("**/v1/console/snapshot");
+    await page.waitForResponse("**/v1/console/snapshot");
+    assert.equal(await page.evaluate(() => document.getSelection()?.toString().trim()), "event:42");
+  });
+
+  test("shows a disconnection on a scrolled phone", async (context) => {
+    const page = await openOverloadedSnapshot(context);
+    await page.setViewportSize({ width: 400, height: 800 });
+    await page.evaluate(() => window.scrollTo(0, 1500));
+    await page.route("**/v1/console/snapshot", (route) => route.abort());
+    await waitForText(page, "#connection-error", /sends no data/);
+    const banner = await page.locator("#connection-error").boundingBox();
+    assert.ok(banner && banner.y >= 0 && banner.y < 100, JSON.stringify(banner));
+  });
+
+  test("asks again after a token that is too long", async (context) => {
+    const page = await createPage(context);
+    await page.goto(`${cluster.getUrl(0)}/console/#token=${"x".repeat(20_000)}`);
+    await waitForText(page, "#sign-in-error", /at most 256/);
+  });
+
   test("cuts off no number at any width", async (context) => {
     const page = await openOverloadedSnapshot(context);
     for (const width of [320, 390, 641, 768, 901, 1101, 1440]) {

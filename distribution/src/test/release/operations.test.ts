@@ -102,7 +102,9 @@ describe("an installed cluster", () => {
     await cluster.startJavaClient(
       "client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(9, 1), null, Duration.ofMillis(300));",
     );
-    await waitForLog("Failed call: .*requestId=\\S{36} function=depositFunds partition=fan:9 beforeLastAttemptMs=\\d+");
+    await waitForLog(
+      "Failed call: .*requestId=\\S{36} function=depositFunds partition=fan:9 beforeLastAttemptMs=\\d+ lastAttemptMs=\\d+ error=[A-Z_]+",
+    );
   });
 
   test("tells a TypeScript client without TLS what it lacks", async () => {

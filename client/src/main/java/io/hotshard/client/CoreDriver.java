@@ -92,7 +92,7 @@ final class CoreDriver {
     CoreDriver(ClusterFile cluster, String token, ClientOptions options, EventLoop eventLoop) {
         this(
                 cluster,
-                cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address)),
+                listAddresses(cluster),
                 token,
                 options,
                 eventLoop,
@@ -131,7 +131,11 @@ final class CoreDriver {
         eventLoop.terminationFuture().addListener(terminationListener);
     }
 
-    SeenPositions getSeenPositions() {
+    static Map<Integer, String> listAddresses(ClusterFile cluster) {
+return cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address));
+}
+
+SeenPositions getSeenPositions() {
         return positions;
     }
 

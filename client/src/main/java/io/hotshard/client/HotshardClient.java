@@ -59,9 +59,12 @@ public final class HotshardClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final boolean ownsEventLoop;
     private final CoreDriver driver;
-    private final Set<CoreDriver> exportDrivers = ConcurrentHashMap.newKeySet();
+    private final Set<CoreDriver> privilegedDrivers = ConcurrentHashMap.newKeySet();
     private final Set<EncodedChangeFeed> openFeeds = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
+
+/** Guarded by this. Null until the first call of a bulk function. */
+private @Nullable CoreDriver bulkDriver;
 
     private HotshardClient(ClusterFile cluster, ClientOptions options, EventLoopGroup group, boolean ownsEventLoop) {
         this.cluster = cluster;
@@ -127,8 +130,7 @@ public final class HotshardClient implements AutoCloseable {
     public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId, Duration timeout) {
         CompletableFuture<Result<V>> future = new CompletableFuture<>();
-        driver.submitCall(
-                FunctionCall.createCall(function, arguments, requestId, new FutureCallback<>(future)),
+        selectDriver(function).submitCall(FunctionCall.createCall(function, arguments, requestId, new FutureCallback<>(future)),
                 TimeUnit.NANOSECONDS.convert(timeout));
         return future;
     }
@@ -158,8 +160,7 @@ public final class HotshardClient implements AutoCloseable {
     public <A extends Record, V extends Record> CompletableFuture<Optional<Result<V>>> cancelRequestAsync(
             TransactionFunction<A, V> function, A arguments, RequestId requestId, Duration timeout) {
         CompletableFuture<Optional<Result<V>>> future = new CompletableFuture<>();
-        driver.submitCall(
-                Cancellations.createCall(function, arguments, requestId, new CancellationCallback<>(future)),
+        selectDriver(function).submitCall(Cancellations.createCall(function, arguments, requestId, new CancellationCallback<>(future)),
                 TimeUnit.NANOSECONDS.convert(timeout));
         return future;
     }
@@ -189,8 +190,7 @@ public final class HotshardClient implements AutoCloseable {
             A arguments,
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
-        driver.submitCall(
-                FunctionCall.createCall(function, arguments, requestId, new GuardedCallback<>(callback)),
+        selectDriver(function).submitCall(FunctionCall.createCall(function, arguments, requestId, new GuardedCallback<>(callback)),
                 defaultTimeoutNs);
     }
 
@@ -256,7 +256,7 @@ public final class HotshardClient implements AutoCloseable {
                 ClientOptions.DEFAULT,
                 eventLoop,
                 driver.getSeenPositions());
-        exportDrivers.add(adminDriver);
+        privilegedDrivers.add(adminDriver);
         try {
             // Either close() finds adminDriver, or this test finds closed.
             if (closed) {
@@ -265,7 +265,7 @@ public final class HotshardClient implements AutoCloseable {
             Iterator<ExportRange> ranges = rangeSelector.apply(awaitDirectory(adminDriver));
             new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, maxParallelRanges, consumer);
         } finally {
-            exportDrivers.remove(adminDriver);
+            privilegedDrivers.remove(adminDriver);
             awaitClose(adminDriver.closeCore());
         }
     }
@@ -335,7 +335,23 @@ public final class HotshardClient implements AutoCloseable {
         return this;
     }
 
-    private int connectToNodes(String settingKey, Consumer<ClientCore> starter) {
+    private CoreDriver selectDriver(TransactionFunction<?, ?> function) {
+return function.isBulk() && !cluster.getPrivilegedToken().equals(cluster.token()) ? getBulkDriver() : driver;
+}
+
+/** A connection has one token, so bulk calls need their own connections. */
+private synchronized CoreDriver getBulkDriver() {
+if (closed) {
+return driver;
+}
+if (bulkDriver == null) {
+bulkDriver = new CoreDriver(cluster, CoreDriver.listAddresses(cluster), cluster.getPrivilegedToken(), options, eventLoop, driver.getSeenPositions());
+privilegedDrivers.add(bulkDriver);
+}
+return bulkDriver;
+}
+
+private int connectToNodes(String settingKey, Consumer<ClientCore> starter) {
         getDirectory();
         Futures.awaitResult(driver.configureCore(settingKey, starter));
         Futures.awaitResult(driver.waitUntil(core -> !core.isConnecting(), defaultTimeoutNs));
@@ -349,10 +365,12 @@ public final class HotshardClient implements AutoCloseable {
     /** Fails the pending calls and exports with UNAVAILABLE and closes the connections. On the event loop it does not wait. */
     @Override
     public void close() {
-        closed = true;
+        synchronized (this) {
+closed = true;
+}
         openFeeds.forEach(EncodedChangeFeed::close);
-        for (CoreDriver exportDriver : exportDrivers) {
-            var unused = exportDriver.closeCore();
+        for (CoreDriver privilegedDriver : privilegedDrivers) {
+            var unused = privilegedDriver.closeCore();
         }
         CompletableFuture<Void> closure = driver.closeCore();
         if (!eventLoop.inEventLoop() && !eventLoop.isShuttingDown()) {

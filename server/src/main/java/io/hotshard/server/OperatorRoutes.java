@@ -48,15 +48,13 @@ public final class OperatorRoutes {
         // Formatting takes too long for an event loop.
         router.addRoute(
                 HttpMethod.GET,
-                "/metrics",
-                Access.PUBLIC,
-                _ -> node.collectStatus()
+                "/metrics", Access.PUBLIC, request -> node.collectStatus()
                         .thenApplyAsync(status -> Metrics.createResponse(
                                 status,
                                 node.getClusterState(),
                                 node.getCatalog(),
                                 node.getDroppedFrames(),
-                                certificateExpiry)));
+                                certificateExpiry).compressIfAccepted(request.headers())));
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,

@@ -1,5 +1,6 @@
 package io.hotshard.server;
 
+import io.hotshard.api.Result;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -64,7 +65,7 @@ final class AccessTest {
     private static final Set<FrameType> CLIENT_FRAME_TYPES = EnumSet.of(
             FrameType.CALLS, FrameType.RELAY, FrameType.DIRECTORY_REQUEST, FrameType.EXPORT, FrameType.CHANGES);
     private static final String PUBLIC_ROUTES =
-            "(GET|HEAD) (/metrics|/health(/live|/ready)?|/console(/[a-z-]+\\.(css|js|svg))?)";
+            "(GET|HEAD) (/metrics|/health(/live|/ready)?|/console(/|/[a-z-]+\\.(css|js|svg))?)";
     /** The routes that each scope other than admin can use, besides the public ones and /v1/nodes. */
     private static final Map<Scope, String> ROUTES_BY_SCOPE = Map.of(
             Scope.MONITOR, "GET /v1/(console/snapshot|admin/(status|verdict|cluster-state))",
@@ -208,10 +209,10 @@ final class AccessTest {
                 cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret();
         for (String route :
                 cluster.getServer(0).getHttpRouter().getAccessByRoute().keySet()) {
-            if (route.startsWith("HEAD")) {
+            if (route.startsWith("HEAD") || route.startsWith("OPTIONS")) {
                 Map<String, Access> accessByRoute =
                         cluster.getServer(0).getHttpRouter().getAccessByRoute();
-                assertEquals(accessByRoute.get(route.replace("HEAD", "GET")), accessByRoute.get(route), route);
+                assertEquals(accessByRoute.get(route.replaceFirst("[A-Z]+", "GET")), accessByRoute.get(route), route);
                 continue;
             }
             boolean isPublic = route.matches(PUBLIC_ROUTES);
@@ -296,7 +297,18 @@ final class AccessTest {
     }
 
     @Test
-    void deniesWatchOfFunctionOutsideToken() throws IOException {
+void callsBulkFunctionWithAdminTokenOfClusterFile() {
+TransactionFunction<WalletRequest, Empty> malformedFunction = TransactionFunction.define("loadPastFans", WalletRequest.class, Empty.class)
+.homeIn(Tables.WALLETS.getPartitionKind(), WalletRequest::fanId).makeBulk().writes((_, _) -> Result.ok());
+try (HotshardClient privileged = cluster.connectClient(); HotshardClient limited = connectClient(cluster.file.token())) {
+// The shard checks the token before it decodes the arguments.
+assertEquals(ErrorCode.INVALID_ARGUMENT, findErrorCode(() -> privileged.call(malformedFunction, new WalletRequest(1))));
+assertEquals(ErrorCode.PERMISSION_DENIED, findErrorCode(() -> limited.call(malformedFunction, new WalletRequest(1))));
+}
+}
+
+@Test
+void deniesWatchOfFunctionOutsideToken() throws IOException {
         assertEquals(403, sendRequest(depositSecret, "GET /v1/watch/getWallet"));
         assertEquals(400, sendRequest(secretsByScope.get(Scope.READ), "GET /v1/watch/getWallet"));
     }

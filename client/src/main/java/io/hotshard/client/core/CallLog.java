@@ -1,5 +1,7 @@
 package io.hotshard.client.core;
 
+import org.jspecify.annotations.Nullable;
+import io.hotshard.api.ErrorCode;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.hotshard.api.TransactionFunction;
@@ -17,16 +19,19 @@ final class CallLog {
 
     static void recordResult(PendingCall<?> call, long nowNs) {
         if (nowNs - call.submittedNs >= RateLimitedLog.SLOW_CALL_NS) {
-            logCall(SLOW_CALLS, call, nowNs);
+            logCall(SLOW_CALLS, call, null, nowNs);
         }
     }
 
-    static void recordFailure(PendingCall<?> call, long nowNs) {
-        logCall(FAILED_CALLS, call, nowNs);
+    /** TOO_LARGE is how a bulk function tells its caller to divide the work. */
+static void recordFailure(PendingCall<?> call, ErrorCode code, long nowNs) {
+if (code != ErrorCode.TOO_LARGE || call.function == null || !call.function.isBulk()) {
+logCall(FAILED_CALLS, call, code, nowNs);
+}
     }
 
-    private static void logCall(RateLimitedLog log, PendingCall<?> call, long nowNs) {
-        TransactionFunction<?, ?> function = call.function;
+    private static void logCall(RateLimitedLog log, PendingCall<?> call, @Nullable ErrorCode code, long nowNs) {
+TransactionFunction<?, ?> function = call.function;
         if (function != null) {
             long sentNs = Math.min(call.lastSentNs, nowNs);
             log.logWarning(
@@ -34,7 +39,7 @@ final class CallLog {
                     () -> "requestId=" + call.getRequestId() + " function=" + function + " partition="
                             + function.getHomeKind().formatPartition(call.getPartitionHash()) + " beforeLastAttemptMs="
                             + NANOSECONDS.toMillis(sentNs - call.submittedNs) + " lastAttemptMs="
-                            + NANOSECONDS.toMillis(nowNs - sentNs));
+                            + NANOSECONDS.toMillis(nowNs - sentNs) + (code == null ? "" : " error=" + code));
         }
     }
 }

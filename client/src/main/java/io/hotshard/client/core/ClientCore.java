@@ -331,7 +331,7 @@ public final class ClientCore {
     }
 
     private PendingCall<?> releaseFailedCall(PendingCall<?> call) {
-        CallLog.recordFailure(call, clock.getMonotonicNs());
+        call.failedNs = clock.getMonotonicNs();
         return releaseCall(call);
     }
 

@@ -48,6 +48,9 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     boolean isComplete;
 
+/** Set only for a failure that is logged. */
+long failedNs = Long.MIN_VALUE;
+
     /** The reads for which this call is sent. Only they count toward the client's limits. */
     @Nullable
     ReadGroup<?> carriedGroup;
@@ -138,7 +141,10 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     private void deliverError(CallException error) {
         markComplete();
-        callback.handleError(error);
+if (failedNs != Long.MIN_VALUE) {
+CallLog.recordFailure(this, error.getErrorCode(), failedNs);
+}
+callback.handleError(error);
     }
 
     private void markComplete() {

@@ -73,8 +73,9 @@ final class HttpConnector {
                 address.getHostAddress(), url.getPort() < 0 ? url.getDefaultPort() : url.getPort());
         HttpURLConnection connection = openByName(URI.create(url.getProtocol() + "://" + authority + url.getFile())
                 .toURL());
-        if (connection instanceof HttpsURLConnection tlsConnection) {
-            tlsConnection.setSSLSocketFactory(factoriesByHost.computeIfAbsent(
+        connection.setRequestProperty("Host", url.getAuthority());
+if (connection instanceof HttpsURLConnection tlsConnection) {
+tlsConnection.setSSLSocketFactory(factoriesByHost.computeIfAbsent(
                     url.getHost(), name -> new NamedHostSocketFactory(tlsConnection.getSSLSocketFactory(), name)));
         }
         return connection;

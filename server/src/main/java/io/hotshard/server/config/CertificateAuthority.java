@@ -155,9 +155,10 @@ final class CertificateAuthority {
         return signCertificate(certificate, nodeKeyPair);
     }
 
-    private static GeneralName createHostName(String host) {
+    /** Clients compare a name without the dot that can end it. */
+private static GeneralName createHostName(String host) {
         boolean ipAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        return new GeneralName(ipAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+        return new GeneralName(ipAddress ? GeneralName.iPAddress : GeneralName.dNSName, host.replaceFirst("\\.$", ""));
     }
 
     private X509v3CertificateBuilder startCertificate(X500Name subject, PublicKey publicKey)

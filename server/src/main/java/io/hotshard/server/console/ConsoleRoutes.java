@@ -62,10 +62,13 @@ public final class ConsoleRoutes {
                 "/v1/console/snapshot",
                 Access.CONSOLE,
                 _ -> snapshots.getResult().thenApplyAsync(ConsoleRoutes::createResponse));
-        addFile(router, PATH, "index.html", "text/html");
+        ApiResponse page = addFile(router, PATH, "index.html", "text/html");
         addFile(router, PATH + "/console.css", "console.css", "text/css");
         addFile(router, PATH + "/icon.svg", "icon.svg", "image/svg+xml");
         SCRIPTS.forEach(name -> addFile(router, PATH + "/" + name, name, "text/javascript"));
+// This route matches every path with its prefix, so it follows the files.
+router.addRoute(HttpMethod.GET, PATH + "/", Access.PUBLIC, request -> CompletableFuture.completedFuture(
+request.pathSuffix().isEmpty() ? page : HttpRouter.createNotFoundResponse(PATH + "/" + request.pathSuffix())));
     }
 
     private static Snapshot takeSnapshot(AdminClient admin, SnapshotBuilder builder) {
@@ -78,11 +81,12 @@ public final class ConsoleRoutes {
         return ApiResponse.createJson(snapshot).withHeader("cache-control", "no-store");
     }
 
-    private static void addFile(HttpRouter router, String path, String resourceName, String mediaType) {
+    private static ApiResponse addFile(HttpRouter router, String path, String resourceName, String mediaType) {
         try (InputStream input = Objects.requireNonNull(ConsoleRoutes.class.getResourceAsStream(resourceName))) {
             ApiResponse response = new ApiResponse(
                     HttpResponseStatus.OK, mediaType + "; charset=utf-8", input.readAllBytes(), FILE_HEADERS);
             router.addRoute(HttpMethod.GET, path, Access.PUBLIC, _ -> CompletableFuture.completedFuture(response));
+return response;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

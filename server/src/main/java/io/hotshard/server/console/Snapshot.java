@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param intervalMs the time between snapshots
  * @param traffic null if there is no recent earlier survey to compute rates from
  * @param otherNodeUrls a few other reachable nodes, which the page offers if this one stops answering
+ * @param directory null if no node answered
  */
 record Snapshot(
         int version,
@@ -26,8 +27,8 @@ record Snapshot(
         List<HotPartitionSummary> hotPartitions,
         List<NodeCell> nodes,
         List<ShardCell> shards,
-        List<ShardSummary> worstShards) {
-    static final int VERSION = 3;
+        List<ShardSummary> worstShards, @Nullable DirectoryState directory) {
+    static final int VERSION = 4;
 
     enum ReplyKind {
         OK,
@@ -64,4 +65,7 @@ record Snapshot(
             long repliesPerSecond,
             int queuedCallCount,
             @Nullable Long lagEntries) {}
+
+/** The shard that stores the placement. */
+record DirectoryState(ShardCell cell, ShardSummary summary) {}
 }

@@ -119,15 +119,17 @@ public final class CallBatch {
     private static JsonCall parseCall(JsonParser parser, byte[] json) throws IOException {
         requireForm(parser.currentToken() == JsonToken.START_OBJECT, "each call must be an object");
         String function = null;
-        List<String> requestIds = List.of();
+        List<String> requestIds = null;
         byte[] arguments = null;
         Boolean isCancellation = null;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             JsonToken token = parser.nextToken();
             if (name.equals("function") && token == JsonToken.VALUE_STRING && function == null) {
                 function = parser.getText();
-            } else if (name.equals("requestId") && token == JsonToken.VALUE_STRING && requestIds.isEmpty()) {
-                requestIds = List.of(parser.getText());
+            } else if (name.equals("requestId") && token == JsonToken.VALUE_STRING && requestIds == null) {
+requestIds = List.of(parser.getText());
+} else if (name.equals("requestId") && token == JsonToken.VALUE_NULL && requestIds == null) {
+requestIds = List.of();
             } else if (name.equals("cancel") && token.isBoolean() && isCancellation == null) {
                 isCancellation = parser.getBooleanValue();
             } else if (name.equals("arguments") && token == JsonToken.START_OBJECT && arguments == null) {
@@ -144,7 +146,7 @@ public final class CallBatch {
             throw new InvalidArgumentException(
                     "call " + parser.getParsingContext().pathAsPointer() + " needs the fields function and arguments");
         }
-        return new JsonCall(function, requestIds, arguments, Boolean.TRUE.equals(isCancellation));
+        return new JsonCall(function, requestIds == null ? List.of() : requestIds, arguments, Boolean.TRUE.equals(isCancellation));
     }
 
     private static void requireForm(boolean condition, String message) {

@@ -190,13 +190,17 @@ public final class HttpRouter {
         return uri;
     }
 
-    private ApiResponse createUnroutedResponse(HttpMethod method, String path) {
+    public static ApiResponse createNotFoundResponse(String path) {
+return ApiResponse.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
+}
+
+private ApiResponse createUnroutedResponse(HttpMethod method, String path) {
         String allowedMethods = routes.stream()
                 .filter(route -> route.matchesPath(path))
-                .map(route -> route.method().name())
+                .map(route -> route.method().name()).distinct()
                 .collect(Collectors.joining(", "));
         if (allowedMethods.isEmpty()) {
-            return ApiResponse.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
+            return createNotFoundResponse(path);
         }
         String message = "path " + path + " accepts " + allowedMethods + ", not " + method;
         return ApiResponse.createRefusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", message)

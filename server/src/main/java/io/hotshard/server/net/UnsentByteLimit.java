@@ -3,6 +3,7 @@ package io.hotshard.server.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -13,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 public final class UnsentByteLimit {
     private static final long STALL_CHECK_INTERVAL_MS = 500;
-    /** The kernel accepts more bytes only once a third of its buffer is free, so a slow reader can miss a few checks. */
+    /** A receiver opens its window in steps, so a slow reader can miss a few checks. */
     private static final int MAX_STALLED_CHECK_COUNT = 4;
 
     private final LongSupplier limitBytes;
@@ -99,7 +100,7 @@ public final class UnsentByteLimit {
         /** Counts checks and not time, so a pause of this process closes no connection. */
         private void closeIfStalled(WritePosition previousPosition, int previousCheckCount) {
             WritePosition position = getWritePosition();
-            int stalledCheckCount = position.equals(previousPosition) ? previousCheckCount + 1 : 0;
+            int stalledCheckCount = position.equals(previousPosition) && !hasKernelSentData() ? previousCheckCount + 1 : 0;
             if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && usedBytes.get() >= limitBytes.getAsLong() / 2) {
                 // The pipeline's close would wait for TLS to send close_notify behind the unsent bytes.
                 channel.unsafe().close(channel.voidPromise());
@@ -108,7 +109,12 @@ public final class UnsentByteLimit {
             }
         }
 
-        private WritePosition getWritePosition() {
+        /** The kernel accepts more bytes only once a third of its buffer is free, which takes a slow reader many seconds. */
+private boolean hasKernelSentData() {
+return channel instanceof EpollSocketChannel socket && socket.isActive() && socket.tcpInfo().lastDataSent() < STALL_CHECK_INTERVAL_MS;
+}
+
+private WritePosition getWritePosition() {
             ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
             return buffer == null
                     ? new WritePosition(completedWriteCount, 0, 0)

@@ -15,6 +15,17 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/**
+ * Does nothing while text in element is selected, so that it can be copied.
+ * @type {(element: HTMLElement, ...children: (Node | string)[]) => void}
+ */
+export function replaceContent(element, ...children) {
+  const selection = document.getSelection();
+  if (!selection || selection.isCollapsed || !selection.containsNode(element, true)) {
+    element.replaceChildren(...children);
+  }
+}
+
 /** @type {<T>(items: T[], getValue: (item: T) => number) => number} */
 export function sumBy(items, getValue) {
   return items.reduce((sum, item) => sum + getValue(item), 0);

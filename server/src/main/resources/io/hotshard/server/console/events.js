@@ -34,7 +34,13 @@ export function findEvents(earlier, later) {
   const newLeaders = shards.flatMap((shard) =>
     shard.leaderNodeId === null ? [] : `Shard ${shard.shardId} is led by node ${shard.leaderNodeId}`,
   );
+  const directoryNodeId = later.directory?.cell.leaderNodeId ?? null;
+  const directoryChanges =
+    directoryNodeId === (earlier.directory?.cell.leaderNodeId ?? null)
+      ? []
+      : [directoryNodeId === null ? "The directory has no leader" : `The directory is led by node ${directoryNodeId}`];
   return [
+    ...createEvents(directoryNodeId === null ? "unavailable" : "neutral", "", directoryChanges),
     ...createEvents("unavailable", "nodes are unreachable", lostNodes),
     ...createEvents("healthy", "nodes are reachable", returnedNodes),
     ...createEvents("unavailable", "shards have no leader", lostLeaders),

@@ -7,8 +7,10 @@ import { createElement, getElement } from "./dom.js";
 import { findEvents } from "./events.js";
 import { renderHealth, renderSnapshot } from "./views.js";
 
-const SNAPSHOT_VERSION = 3;
+const SNAPSHOT_VERSION = 4;
 const TOKEN_KEY = "token";
+/** A node refuses a very long header before it checks the token, and the page would then retry for ever. */
+const TOKEN_PATTERN = /^[!-~]{1,256}$/;
 const DEFAULT_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 8000;
 const LIVENESS_INTERVAL_MS = 200;
@@ -34,7 +36,10 @@ function storeFragmentToken() {
 async function obtainToken() {
   const [form, input] = [getElement("sign-in"), /** @type {HTMLInputElement} */ (getElement("token"))];
   let token;
-  while (!/^[!-~]+$/.test((token = sessionStorage.getItem(TOKEN_KEY) ?? ""))) {
+  while (!TOKEN_PATTERN.test((token = sessionStorage.getItem(TOKEN_KEY) ?? ""))) {
+    if (token !== "") {
+      getElement("sign-in-error").textContent = "A token has at most 256 printable characters.";
+    }
     getElement("dashboard").hidden = true;
     getElement("connection-error").hidden = true;
     renderHealth("", "");
@@ -61,9 +66,12 @@ async function refreshDashboard(token) {
     headers: { authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  if (response.status === 401) {
+  if (response.status === 401 || response.status === 403) {
     sessionStorage.removeItem(TOKEN_KEY);
-    getElement("sign-in-error").textContent = "The cluster refused this token.";
+    getElement("sign-in-error").textContent =
+      response.status === 401
+        ? "The cluster refused this token."
+        : "The console needs the scope monitor, write or admin.";
   } else if (response.ok) {
     await response.json().then(showSnapshot);
   } else {

@@ -79,4 +79,5 @@ export interface Snapshot {
   nodes: NodeCell[];
   shards: ShardCell[];
   worstShards: ShardSummary[];
+  directory: { cell: ShardCell; summary: ShardSummary } | null;
 }

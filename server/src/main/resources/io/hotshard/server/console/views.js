@@ -3,7 +3,16 @@
 /** @import { ClusterEvent } from "./events.js" */
 /** @import { Health, HotPartition, ReplicaSummary, ReplyRate, ShardCell, ShardSummary, Snapshot } from "./snapshot.js" */
 /** @typedef {{name: string, health: Health, repliesPerSecond: number | null, details: string[], address?: string}} Cell */
-import { createElement, formatCompact, formatCount, formatQuantity, formatTime, getElement, sumBy } from "./dom.js";
+import {
+  createElement,
+  formatCompact,
+  formatCount,
+  formatQuantity,
+  formatTime,
+  getElement,
+  replaceContent,
+  sumBy,
+} from "./dom.js";
 
 const MAX_LARGE_CELLS = 12;
 const MAX_MEDIUM_CELLS = 150;
@@ -30,15 +39,17 @@ export function renderSnapshot(snapshot, events) {
       ],
     })),
   );
-  renderGrid(
-    "shard-grid",
-    snapshot.shards.map((shard) => ({
-      ...shard,
-      name: `Shard ${shard.shardId}`,
-      repliesPerSecond: snapshot.traffic && shard.repliesPerSecond,
-      details: [shard.leaderNodeId === null ? "no leader" : `on node ${shard.leaderNodeId}`],
-    })),
-  );
+  /** @type {(shard: ShardCell, name: string, hasRate: boolean) => Cell} */
+  const createShardCell = (shard, name, hasRate) => ({
+    ...shard,
+    name,
+    repliesPerSecond: hasRate ? shard.repliesPerSecond : null,
+    details: [shard.leaderNodeId === null ? "no leader" : `on node ${shard.leaderNodeId}`],
+  });
+  renderGrid("shard-grid", [
+    ...snapshot.shards.map((shard) => createShardCell(shard, `Shard ${shard.shardId}`, snapshot.traffic !== null)),
+    ...(snapshot.directory ? [createShardCell(snapshot.directory.cell, "Directory", false)] : []),
+  ]);
 }
 
 /** @type {(className: string, text: string) => void} */
@@ -55,15 +66,16 @@ function countCells(cells, health) {
 function renderHeader({ verdict, servingNodeId, timeMs }) {
   const className = verdict.health.toLowerCase();
   renderHealth(className, verdict.summary.charAt(0).toUpperCase() + verdict.summary.slice(1));
-  Object.assign(getElement("problems"), {
+  const problems = Object.assign(getElement("problems"), {
     className: `panel span-12 ${className}`,
     hidden: verdict.problems.length === 0,
-  }).replaceChildren(...verdict.problems.map((problem) => createElement("li", "", problem)));
+  });
+  replaceContent(problems, ...verdict.problems.map((problem) => createElement("li", "", problem)));
   getElement("source").textContent = `Served by node ${servingNodeId} · updated ${formatTime(timeMs)}`;
 }
 
 /** @param {Snapshot} snapshot */
-function renderTiles({ traffic, nodes, shards }) {
+function renderTiles({ traffic, nodes, shards, directory }) {
   /** @type {(label: string, value: string, note: string, className?: string) => HTMLElement} */
   const createTile = (label, value, note, className = "") =>
     createElement(
@@ -73,14 +85,14 @@ function renderTiles({ traffic, nodes, shards }) {
       createElement("strong", className, value),
       createElement("div", "note", note),
     );
-  /** @type {(label: string, cells: {health: Health}[]) => HTMLElement} */
-  const createCountTile = (label, cells) => {
+  /** @type {(label: string, cells: {health: Health}[], remark?: string) => HTMLElement} */
+  const createCountTile = (label, cells, remark = "") => {
     const unavailableCount = countCells(cells, "UNAVAILABLE");
     const value = `${formatCount(cells.length - unavailableCount)} / ${formatCount(cells.length)}`;
     return createTile(
       label,
       value,
-      `${formatCount(countCells(cells, "DEGRADED"))} degraded`,
+      `${formatCount(countCells(cells, "DEGRADED"))} degraded${remark}`,
       unavailableCount > 0 ? "unavailable" : "",
     );
   };
@@ -95,7 +107,8 @@ function renderTiles({ traffic, nodes, shards }) {
       ? "calls to unavailable shards fail"
       : `${formatRate((rate) => rate.kind === "ERROR")} errors`;
   const unknownLagCount = shards.filter((shard) => shard.lagEntries === null && shard.health !== "HEALTHY").length;
-  getElement("tiles").replaceChildren(
+  replaceContent(
+    getElement("tiles"),
     createTile(
       "Results per second",
       formatRate(() => true),
@@ -115,7 +128,7 @@ function renderTiles({ traffic, nodes, shards }) {
         : "log entries, slowest replica",
     ),
     createCountTile("Nodes reachable", nodes),
-    createCountTile("Shards available", shards),
+    createCountTile("Shards available", shards, directory ? ` · directory ${directory.cell.health.toLowerCase()}` : ""),
   );
 }
 
@@ -196,7 +209,8 @@ function renderMaintenance({ maintenance }) {
     "Nodes warming up": formatNodes(maintenance.warmingNodeIds),
     "Nodes unsafe to restart": formatNodes(maintenance.restartUnsafeNodeIds),
   };
-  getElement("maintenance").replaceChildren(
+  replaceContent(
+    getElement("maintenance"),
     ...Object.entries(facts).flatMap(([name, value]) => [
       createElement("dt", "note", name),
       createElement("dd", "", value),
@@ -216,28 +230,35 @@ function renderEvents(events) {
         createElement("span", `dot ${className}`, text),
       ),
     );
-  getElement("events").replaceChildren(
+  replaceContent(
+    getElement("events"),
     ...(items.length > 0 ? items : [createElement("li", "empty", "No node or leader has changed")]),
   );
 }
 
 /** @param {Snapshot} snapshot */
-function renderWorstShards({ worstShards, shards, traffic }) {
+function renderWorstShards({ worstShards, shards, traffic, directory }) {
   const rows = worstShards.map((summary) =>
-    createShardRow(summary, /** @type {ShardCell} */ (shards[summary.shardId]), traffic !== null),
+    createShardRow(
+      String(summary.shardId),
+      summary,
+      /** @type {ShardCell} */ (shards[summary.shardId]),
+      traffic !== null,
+    ),
   );
-  renderRows("worst-shards", rows, "No shard is known");
+  const directoryRows = directory ? [createShardRow("Directory", directory.summary, directory.cell, false)] : [];
+  renderRows("worst-shards", [...rows, ...directoryRows], "No shard is known");
   getElement("shard-table-note").textContent =
     rows.length < shards.length
       ? `the worst and busiest ${rows.length} of ${formatCount(shards.length)}`
       : "worst and busiest first";
 }
 
-/** @type {(summary: ShardSummary, cell: ShardCell, hasRates: boolean) => HTMLElement} */
-function createShardRow({ rowCount, term, replicas, problem }, cell, hasRates) {
+/** @type {(name: string, summary: ShardSummary, cell: ShardCell, hasRates: boolean) => HTMLElement} */
+function createShardRow(name, { rowCount, term, replicas, problem }, cell, hasRates) {
   const figures = [cell.queuedCallCount, cell.lagEntries, rowCount, term];
   return createRow(
-    String(cell.shardId),
+    name,
     hasRates ? cell.repliesPerSecond : null,
     ...figures.map((figure) => (cell.leaderNodeId === null ? null : figure)),
     createElement("div", "replicas", ...replicas.map((replica) => createReplicaBadge(replica, cell.leaderNodeId))),
@@ -280,9 +301,12 @@ function renderGrid(id, cells) {
       String(health === "HEALTHY" ? Math.sqrt((repliesPerSecond ?? 0) / maxRate) : 1),
     );
     if (hasLabels) {
-      element.replaceChildren(
+      replaceContent(
+        element,
         createElement("strong", "", name),
-        ...[...details, rate].map((line) => createElement("span", "", line)),
+        ...[...details, ...(health === "DEGRADED" || health === "WARNING" ? [health.toLowerCase()] : []), rate].map(
+          (line) => createElement("span", "", line),
+        ),
       );
     }
   });
@@ -321,10 +345,7 @@ function renderRows(id, rows, emptyText) {
   for (const row of rows) {
     headings.forEach((heading, index) => row.children[index]?.setAttribute("data-label", heading.textContent));
   }
-  body.replaceChildren(...rows);
-  if (rows.length === 0) {
-    const cell = createElement("td", "empty", emptyText);
-    cell.setAttribute("colspan", String(headings.length));
-    body.append(createElement("tr", "", cell));
-  }
+  const emptyCell = createElement("td", "empty", emptyText);
+  emptyCell.setAttribute("colspan", String(headings.length));
+  replaceContent(body, ...(rows.length > 0 ? rows : [createElement("tr", "", emptyCell)]));
 }
