@@ -58,8 +58,8 @@ public final class Main {
 
     public static void main(String[] arguments) {
         // HttpConnector sets Host when it connects to an address. The JDK reads this before its first connection.
-System.setProperty("sun.net.http.allowRestrictedHeaders", "true");
-// Unlike a writer over System.out, this one can tell that its output was lost.
+        System.setProperty("sun.net.http.allowRestrictedHeaders", "true");
+        // Unlike a writer over System.out, this one can tell that its output was lost.
         PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
         if (arguments.length > 0 && arguments[0].equals("server")) {
             QueuedErrorStream.installStream();

@@ -90,13 +90,7 @@ final class CoreDriver {
     private long timerTimeNs = Long.MAX_VALUE;
 
     CoreDriver(ClusterFile cluster, String token, ClientOptions options, EventLoop eventLoop) {
-        this(
-                cluster,
-                listAddresses(cluster),
-                token,
-                options,
-                eventLoop,
-                new LatestPositions());
+        this(cluster, listAddresses(cluster), token, options, eventLoop, new LatestPositions());
     }
 
     /** Contacts seedAddresses instead of the nodes of cluster. */
@@ -132,10 +126,10 @@ final class CoreDriver {
     }
 
     static Map<Integer, String> listAddresses(ClusterFile cluster) {
-return cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address));
-}
+        return cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address));
+    }
 
-SeenPositions getSeenPositions() {
+    SeenPositions getSeenPositions() {
         return positions;
     }
 

@@ -63,8 +63,8 @@ public final class HotshardClient implements AutoCloseable {
     private final Set<EncodedChangeFeed> openFeeds = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-/** Guarded by this. Null until the first call of a bulk function. */
-private @Nullable CoreDriver bulkDriver;
+    /** Guarded by this. Null until the first call of a bulk function. */
+    private @Nullable CoreDriver bulkDriver;
 
     private HotshardClient(ClusterFile cluster, ClientOptions options, EventLoopGroup group, boolean ownsEventLoop) {
         this.cluster = cluster;
@@ -130,8 +130,10 @@ private @Nullable CoreDriver bulkDriver;
     public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId, Duration timeout) {
         CompletableFuture<Result<V>> future = new CompletableFuture<>();
-        selectDriver(function).submitCall(FunctionCall.createCall(function, arguments, requestId, new FutureCallback<>(future)),
-                TimeUnit.NANOSECONDS.convert(timeout));
+        selectDriver(function)
+                .submitCall(
+                        FunctionCall.createCall(function, arguments, requestId, new FutureCallback<>(future)),
+                        TimeUnit.NANOSECONDS.convert(timeout));
         return future;
     }
 
@@ -160,8 +162,10 @@ private @Nullable CoreDriver bulkDriver;
     public <A extends Record, V extends Record> CompletableFuture<Optional<Result<V>>> cancelRequestAsync(
             TransactionFunction<A, V> function, A arguments, RequestId requestId, Duration timeout) {
         CompletableFuture<Optional<Result<V>>> future = new CompletableFuture<>();
-        selectDriver(function).submitCall(Cancellations.createCall(function, arguments, requestId, new CancellationCallback<>(future)),
-                TimeUnit.NANOSECONDS.convert(timeout));
+        selectDriver(function)
+                .submitCall(
+                        Cancellations.createCall(function, arguments, requestId, new CancellationCallback<>(future)),
+                        TimeUnit.NANOSECONDS.convert(timeout));
         return future;
     }
 
@@ -190,8 +194,10 @@ private @Nullable CoreDriver bulkDriver;
             A arguments,
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
-        selectDriver(function).submitCall(FunctionCall.createCall(function, arguments, requestId, new GuardedCallback<>(callback)),
-                defaultTimeoutNs);
+        selectDriver(function)
+                .submitCall(
+                        FunctionCall.createCall(function, arguments, requestId, new GuardedCallback<>(callback)),
+                        defaultTimeoutNs);
     }
 
     /**
@@ -336,22 +342,28 @@ private @Nullable CoreDriver bulkDriver;
     }
 
     private CoreDriver selectDriver(TransactionFunction<?, ?> function) {
-return function.isBulk() && !cluster.getPrivilegedToken().equals(cluster.token()) ? getBulkDriver() : driver;
-}
+        return function.isBulk() && !cluster.getPrivilegedToken().equals(cluster.token()) ? getBulkDriver() : driver;
+    }
 
-/** A connection has one token, so bulk calls need their own connections. */
-private synchronized CoreDriver getBulkDriver() {
-if (closed) {
-return driver;
-}
-if (bulkDriver == null) {
-bulkDriver = new CoreDriver(cluster, CoreDriver.listAddresses(cluster), cluster.getPrivilegedToken(), options, eventLoop, driver.getSeenPositions());
-privilegedDrivers.add(bulkDriver);
-}
-return bulkDriver;
-}
+    /** A connection has one token, so bulk calls need their own connections. */
+    private synchronized CoreDriver getBulkDriver() {
+        if (closed) {
+            return driver;
+        }
+        if (bulkDriver == null) {
+            bulkDriver = new CoreDriver(
+                    cluster,
+                    CoreDriver.listAddresses(cluster),
+                    cluster.getPrivilegedToken(),
+                    options,
+                    eventLoop,
+                    driver.getSeenPositions());
+            privilegedDrivers.add(bulkDriver);
+        }
+        return bulkDriver;
+    }
 
-private int connectToNodes(String settingKey, Consumer<ClientCore> starter) {
+    private int connectToNodes(String settingKey, Consumer<ClientCore> starter) {
         getDirectory();
         Futures.awaitResult(driver.configureCore(settingKey, starter));
         Futures.awaitResult(driver.waitUntil(core -> !core.isConnecting(), defaultTimeoutNs));
@@ -366,8 +378,8 @@ private int connectToNodes(String settingKey, Consumer<ClientCore> starter) {
     @Override
     public void close() {
         synchronized (this) {
-closed = true;
-}
+            closed = true;
+        }
         openFeeds.forEach(EncodedChangeFeed::close);
         for (CoreDriver privilegedDriver : privilegedDrivers) {
             var unused = privilegedDriver.closeCore();

@@ -81,9 +81,10 @@ final class HealthRoutes {
     /** A status passes through every replica's thread, so a node with a blocked thread answers no probe. */
     private void addProbe(HttpRouter router, String path, Function<NodeStatus, CompletableFuture<ApiResponse>> probe) {
         // HAProxy's health check uses OPTIONS by default.
-for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.OPTIONS)) {
-router.addRoute(method, path, Access.PUBLIC, _ -> node.collectStatus().thenCompose(probe));
-}
+        for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.OPTIONS)) {
+            router.addRoute(
+                    method, path, Access.PUBLIC, _ -> node.collectStatus().thenCompose(probe));
+        }
     }
 
     /** The outage of other shards does not count, or one shard could take every node out of a load balancer. */

@@ -48,13 +48,16 @@ public final class OperatorRoutes {
         // Formatting takes too long for an event loop.
         router.addRoute(
                 HttpMethod.GET,
-                "/metrics", Access.PUBLIC, request -> node.collectStatus()
+                "/metrics",
+                Access.PUBLIC,
+                request -> node.collectStatus()
                         .thenApplyAsync(status -> Metrics.createResponse(
-                                status,
-                                node.getClusterState(),
-                                node.getCatalog(),
-                                node.getDroppedFrames(),
-                                certificateExpiry).compressIfAccepted(request.headers())));
+                                        status,
+                                        node.getClusterState(),
+                                        node.getCatalog(),
+                                        node.getDroppedFrames(),
+                                        certificateExpiry)
+                                .compressIfAccepted(request.headers())));
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,

@@ -1,14 +1,14 @@
 package io.hotshard.cli;
 
-import java.net.InetAddress;
-import io.hotshard.client.ClusterFile;
-import java.net.InetSocketAddress;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
+import io.hotshard.client.ClusterFile;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.config.Transport;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,28 +60,33 @@ final class HostAddressesTest {
     }
 
     @Test
-void sendsHostNameInHeaderToSecondAddress() throws Exception {
-HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-server.createContext("/", exchange -> {
-byte[] body = ("host=" + exchange.getRequestHeaders().getFirst("Host")).getBytes(StandardCharsets.UTF_8);
-exchange.sendResponseHeaders(200, body.length);
-exchange.getResponseBody().write(body);
-exchange.close();
-});
-server.start();
-try {
-String authority = "other.test:" + server.getAddress().getPort();
-new ClusterFile("token", null, null, List.of(new ClusterFile.Node(0, authority, "http://" + authority, null, null))).writeFile(directory.resolve("cluster.json"));
+    void sendsHostNameInHeaderToSecondAddress() throws Exception {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            byte[] body = ("host=" + exchange.getRequestHeaders().getFirst("Host")).getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        try {
+            String authority = "other.test:" + server.getAddress().getPort();
+            new ClusterFile(
+                            "token",
+                            null,
+                            null,
+                            List.of(new ClusterFile.Node(0, authority, "http://" + authority, null, null)))
+                    .writeFile(directory.resolve("cluster.json"));
 
-String output = runCommand("call", "getWallet", "{}");
+            String output = runCommand("call", "getWallet", "{}");
 
-assertTrue(output.contains("host=" + authority), output);
-} finally {
-server.stop(0);
-}
-}
+            assertTrue(output.contains("host=" + authority), output);
+        } finally {
+            server.stop(0);
+        }
+    }
 
-private String runCommand(String... arguments) throws IOException {
+    private String runCommand(String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-Djdk.net.hosts.file=" + Files.writeString(directory.resolve("hosts"), HOSTS),

@@ -48,18 +48,18 @@ final class LauncherTest {
     }
 
     @Test
-void appliesLogOptionsOfOptionsFileAndEnvironment() throws Exception {
-createRelease();
-Files.writeString(directory.resolve("lib/server.jvm-options"), "-Xlog:gc:file=file.log\n");
+    void appliesLogOptionsOfOptionsFileAndEnvironment() throws Exception {
+        createRelease();
+        Files.writeString(directory.resolve("lib/server.jvm-options"), "-Xlog:gc:file=file.log\n");
 
-runScript("JAVA_TOOL_OPTIONS=-Xlog:gc:file=variable.log bin/hotshard server --help");
+        runScript("JAVA_TOOL_OPTIONS=-Xlog:gc:file=variable.log bin/hotshard server --help");
 
-assertTrue(Files.size(directory.resolve("file.log")) > 0);
-assertTrue(Files.size(directory.resolve("variable.log")) > 0);
-}
+        assertTrue(Files.size(directory.resolve("file.log")) > 0);
+        assertTrue(Files.size(directory.resolve("variable.log")) > 0);
+    }
 
-@Test
-void startsServerThatTrimsNativeHeap() throws Exception {
+    @Test
+    void startsServerThatTrimsNativeHeap() throws Exception {
         createRelease();
         Files.copy(
                 Path.of("../server/src/main/resources/server.jvm-options"),

@@ -1,6 +1,5 @@
 package io.hotshard.server;
 
-import io.hotshard.api.Result;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -11,6 +10,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
@@ -297,18 +297,26 @@ final class AccessTest {
     }
 
     @Test
-void callsBulkFunctionWithAdminTokenOfClusterFile() {
-TransactionFunction<WalletRequest, Empty> malformedFunction = TransactionFunction.define("loadPastFans", WalletRequest.class, Empty.class)
-.homeIn(Tables.WALLETS.getPartitionKind(), WalletRequest::fanId).makeBulk().writes((_, _) -> Result.ok());
-try (HotshardClient privileged = cluster.connectClient(); HotshardClient limited = connectClient(cluster.file.token())) {
-// The shard checks the token before it decodes the arguments.
-assertEquals(ErrorCode.INVALID_ARGUMENT, findErrorCode(() -> privileged.call(malformedFunction, new WalletRequest(1))));
-assertEquals(ErrorCode.PERMISSION_DENIED, findErrorCode(() -> limited.call(malformedFunction, new WalletRequest(1))));
-}
-}
+    void callsBulkFunctionWithAdminTokenOfClusterFile() {
+        TransactionFunction<WalletRequest, Empty> malformedFunction = TransactionFunction.define(
+                        "loadPastFans", WalletRequest.class, Empty.class)
+                .homeIn(Tables.WALLETS.getPartitionKind(), WalletRequest::fanId)
+                .makeBulk()
+                .writes((_, _) -> Result.ok());
+        try (HotshardClient privileged = cluster.connectClient();
+                HotshardClient limited = connectClient(cluster.file.token())) {
+            // The shard checks the token before it decodes the arguments.
+            assertEquals(
+                    ErrorCode.INVALID_ARGUMENT,
+                    findErrorCode(() -> privileged.call(malformedFunction, new WalletRequest(1))));
+            assertEquals(
+                    ErrorCode.PERMISSION_DENIED,
+                    findErrorCode(() -> limited.call(malformedFunction, new WalletRequest(1))));
+        }
+    }
 
-@Test
-void deniesWatchOfFunctionOutsideToken() throws IOException {
+    @Test
+    void deniesWatchOfFunctionOutsideToken() throws IOException {
         assertEquals(403, sendRequest(depositSecret, "GET /v1/watch/getWallet"));
         assertEquals(400, sendRequest(secretsByScope.get(Scope.READ), "GET /v1/watch/getWallet"));
     }

@@ -1,24 +1,25 @@
 package io.hotshard.server;
 
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
-import java.nio.charset.StandardCharsets;
-import java.net.URI;
-import org.junit.jupiter.api.BeforeAll;
-import java.io.InputStream;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.hotshard.server.config.Transport;
-import io.hotshard.server.admin.NodeHttpClient;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AutoClose;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.config.Transport;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sends the requests that proxies, scrapers and JSON libraries send by default. */
 final class HttpCompatibilityTest {
@@ -39,13 +40,16 @@ final class HttpCompatibilityTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"gzip | true", "br, GZIP;q=0.5 | true", "gzip;q=0, br | false", "identity | false"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"gzip | true", "br, GZIP;q=0.5 | true", "gzip;q=0, br | false", "identity | false"})
     void compressesMetricsOnlyIfAccepted(String acceptedCodings, boolean isCompressed) throws IOException {
         HttpURLConnection connection = openConnection("/metrics");
         connection.setRequestProperty("Accept-Encoding", acceptedCodings);
 
         assertEquals(isCompressed ? "gzip" : null, connection.getContentEncoding());
-        try (InputStream body = isCompressed ? new GZIPInputStream(connection.getInputStream()) : connection.getInputStream()) {
+        try (InputStream body =
+                isCompressed ? new GZIPInputStream(connection.getInputStream()) : connection.getInputStream()) {
             assertTrue(new String(body.readAllBytes(), StandardCharsets.UTF_8).contains("hotshard_leader"));
         }
     }
@@ -71,10 +75,13 @@ final class HttpCompatibilityTest {
     }
 
     private static String postJson(String path, String json) throws IOException {
-        return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT).sendPost(cluster.file.getNode(0), path, Map.of(), json).getText();
+        return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                .sendPost(cluster.file.getNode(0), path, Map.of(), json)
+                .getText();
     }
 
     private static HttpURLConnection openConnection(String path) throws IOException {
-        return (HttpURLConnection) URI.create(cluster.file.getNode(0).httpUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
+        return (HttpURLConnection)
+                URI.create(cluster.file.getNode(0).httpUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
     }
 }

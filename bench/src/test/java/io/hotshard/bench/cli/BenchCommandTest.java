@@ -267,8 +267,9 @@ class BenchCommandTest {
         RunPlan plan = new StateDirectory(directory).readPlan();
         PastSales sales = plan.workload().history().createSales();
         ClusterFile file = cluster.getClusterFile();
-try (HotshardClient client = HotshardClient.connect(new ClusterFile(file.token(), null, file.caCertificate(), file.nodes()))) {
-CallException refusal = assertThrows(
+        try (HotshardClient client =
+                HotshardClient.connect(new ClusterFile(file.token(), null, file.caCertificate(), file.nodes()))) {
+            CallException refusal = assertThrows(
                     CallException.class,
                     () -> client.call(Functions.LOAD_PAST_FANS, new PastSalesRequest(sales, 0, 1)));
             assertEquals(ErrorCode.PERMISSION_DENIED, refusal.getErrorCode());

@@ -1,11 +1,11 @@
 package io.hotshard.client.core;
 
-import org.jspecify.annotations.Nullable;
-import io.hotshard.api.ErrorCode;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.RateLimitedLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,14 +24,14 @@ final class CallLog {
     }
 
     /** TOO_LARGE is how a bulk function tells its caller to divide the work. */
-static void recordFailure(PendingCall<?> call, ErrorCode code, long nowNs) {
-if (code != ErrorCode.TOO_LARGE || call.function == null || !call.function.isBulk()) {
-logCall(FAILED_CALLS, call, code, nowNs);
-}
+    static void recordFailure(PendingCall<?> call, ErrorCode code, long nowNs) {
+        if (code != ErrorCode.TOO_LARGE || call.function == null || !call.function.isBulk()) {
+            logCall(FAILED_CALLS, call, code, nowNs);
+        }
     }
 
     private static void logCall(RateLimitedLog log, PendingCall<?> call, @Nullable ErrorCode code, long nowNs) {
-TransactionFunction<?, ?> function = call.function;
+        TransactionFunction<?, ?> function = call.function;
         if (function != null) {
             long sentNs = Math.min(call.lastSentNs, nowNs);
             log.logWarning(

@@ -48,8 +48,8 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     boolean isComplete;
 
-/** Set only for a failure that is logged. */
-long failedNs = Long.MIN_VALUE;
+    /** Set only for a failure that is logged. */
+    long failedNs = Long.MIN_VALUE;
 
     /** The reads for which this call is sent. Only they count toward the client's limits. */
     @Nullable
@@ -141,10 +141,10 @@ long failedNs = Long.MIN_VALUE;
 
     private void deliverError(CallException error) {
         markComplete();
-if (failedNs != Long.MIN_VALUE) {
-CallLog.recordFailure(this, error.getErrorCode(), failedNs);
-}
-callback.handleError(error);
+        if (failedNs != Long.MIN_VALUE) {
+            CallLog.recordFailure(this, error.getErrorCode(), failedNs);
+        }
+        callback.handleError(error);
     }
 
     private void markComplete() {

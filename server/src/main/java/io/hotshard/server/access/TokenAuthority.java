@@ -137,7 +137,7 @@ public final class TokenAuthority {
                 : new HotshardException(
                         ErrorCode.UNAVAILABLE,
                         Outcome.NOT_APPLIED,
-                        "this node has yet to get the cluster's tokens from another node");
+                        "this node has yet to get the application and the tokens from another node");
     }
 
     /** Returns whether secret is the admin token of init, on a node that cannot know whether that is revoked. */

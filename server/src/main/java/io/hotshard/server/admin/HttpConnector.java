@@ -74,8 +74,8 @@ final class HttpConnector {
         HttpURLConnection connection = openByName(URI.create(url.getProtocol() + "://" + authority + url.getFile())
                 .toURL());
         connection.setRequestProperty("Host", url.getAuthority());
-if (connection instanceof HttpsURLConnection tlsConnection) {
-tlsConnection.setSSLSocketFactory(factoriesByHost.computeIfAbsent(
+        if (connection instanceof HttpsURLConnection tlsConnection) {
+            tlsConnection.setSSLSocketFactory(factoriesByHost.computeIfAbsent(
                     url.getHost(), name -> new NamedHostSocketFactory(tlsConnection.getSSLSocketFactory(), name)));
         }
         return connection;

@@ -156,7 +156,7 @@ final class CertificateAuthority {
     }
 
     /** Clients compare a name without the dot that can end it. */
-private static GeneralName createHostName(String host) {
+    private static GeneralName createHostName(String host) {
         boolean ipAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
         return new GeneralName(ipAddress ? GeneralName.iPAddress : GeneralName.dNSName, host.replaceFirst("\\.$", ""));
     }

@@ -32,9 +32,10 @@ public record NodeAddress(
             int port = uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
             String host = uri.getHost() == null ? "" : uri.getHost().replaceAll("[\\[\\]]", "");
             if (host.matches("[0-9]+")) {
-throw new ConfigurationException("host " + host + " is one number; write an IPv4 address with four, such as 10.0.0.1");
-}
-String zone = uri.getPath().length() > 1 ? uri.getPath().substring(1) : null;
+                throw new ConfigurationException(
+                        "host " + host + " is one number; write an IPv4 address with four, such as 10.0.0.1");
+            }
+            String zone = uri.getPath().length() > 1 ? uri.getPath().substring(1) : null;
             return new NodeAddress(host, port, port + 1, zone);
         } catch (URISyntaxException e) {
             throw new ConfigurationException("address '" + text + "' is not of the form HOST[:PORT][/ZONE]", e);

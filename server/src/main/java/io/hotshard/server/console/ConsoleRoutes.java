@@ -66,9 +66,15 @@ public final class ConsoleRoutes {
         addFile(router, PATH + "/console.css", "console.css", "text/css");
         addFile(router, PATH + "/icon.svg", "icon.svg", "image/svg+xml");
         SCRIPTS.forEach(name -> addFile(router, PATH + "/" + name, name, "text/javascript"));
-// This route matches every path with its prefix, so it follows the files.
-router.addRoute(HttpMethod.GET, PATH + "/", Access.PUBLIC, request -> CompletableFuture.completedFuture(
-request.pathSuffix().isEmpty() ? page : HttpRouter.createNotFoundResponse(PATH + "/" + request.pathSuffix())));
+        // This route matches every path with its prefix, so it follows the files.
+        router.addRoute(
+                HttpMethod.GET,
+                PATH + "/",
+                Access.PUBLIC,
+                request -> CompletableFuture.completedFuture(
+                        request.pathSuffix().isEmpty()
+                                ? page
+                                : HttpRouter.createNotFoundResponse(PATH + "/" + request.pathSuffix())));
     }
 
     private static Snapshot takeSnapshot(AdminClient admin, SnapshotBuilder builder) {
@@ -86,7 +92,7 @@ request.pathSuffix().isEmpty() ? page : HttpRouter.createNotFoundResponse(PATH +
             ApiResponse response = new ApiResponse(
                     HttpResponseStatus.OK, mediaType + "; charset=utf-8", input.readAllBytes(), FILE_HEADERS);
             router.addRoute(HttpMethod.GET, path, Access.PUBLIC, _ -> CompletableFuture.completedFuture(response));
-return response;
+            return response;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

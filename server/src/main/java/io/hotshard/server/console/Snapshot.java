@@ -27,7 +27,8 @@ record Snapshot(
         List<HotPartitionSummary> hotPartitions,
         List<NodeCell> nodes,
         List<ShardCell> shards,
-        List<ShardSummary> worstShards, @Nullable DirectoryState directory) {
+        List<ShardSummary> worstShards,
+        @Nullable DirectoryState directory) {
     static final int VERSION = 4;
 
     enum ReplyKind {
@@ -66,6 +67,6 @@ record Snapshot(
             int queuedCallCount,
             @Nullable Long lagEntries) {}
 
-/** The shard that stores the placement. */
-record DirectoryState(ShardCell cell, ShardSummary summary) {}
+    /** The shard that stores the placement. */
+    record DirectoryState(ShardCell cell, ShardSummary summary) {}
 }

@@ -66,7 +66,7 @@ final class SnapshotBuilder {
 
         ClusterStatus status = survey.status();
         nodeCount = status.nodes().size();
-ShardSummary directory = status.directory();
+        ShardSummary directory = status.directory();
         List<ShardCell> shards = status.shards().stream()
                 .map(shard -> createShardCell(shard, counts))
                 .toList();
@@ -85,8 +85,9 @@ ShardSummary directory = status.directory();
                 shards.stream()
                         .sorted(WORST_FIRST)
                         .limit(MAX_WORST_SHARDS)
-                        .map(shard -> status.shards().get(shard.shardId()).omitApplicationError()).toList(),
-directory == null ? null : new Snapshot.DirectoryState(createShardCell(directory, counts), directory));
+                        .map(shard -> status.shards().get(shard.shardId()).omitApplicationError())
+                        .toList(),
+                directory == null ? null : new Snapshot.DirectoryState(createShardCell(directory, counts), directory));
     }
 
     /** Spreads them over the cluster, since nodes with adjacent IDs often fail together. */

@@ -1,21 +1,21 @@
 package io.hotshard.server.http;
 
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.Outcome;
 import io.hotshard.server.http.ErrorResponses.ErrorBody;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.zip.GZIPOutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +35,10 @@ public record ApiResponse(
     public static final String JSON_CONTENT_TYPE = "application/json";
     private static final String JSON_LINES_CONTENT_TYPE = "application/jsonl";
     /** The weight 0 refuses a coding (RFC 9110, 12.5.3). */
-private static final Pattern ACCEPTS_GZIP = Pattern.compile("(?i)(^|,)\\s*gzip(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))\\s*(;|,|$)");
+    private static final Pattern ACCEPTS_GZIP =
+            Pattern.compile("(?i)(^|,)\\s*gzip(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))\\s*(;|,|$)");
 
-private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = new ObjectMapper();
 
     public ApiResponse(HttpResponseStatus status, String contentType, byte[] body) {
         this(status, contentType, body, Map.of());
@@ -83,21 +84,24 @@ private static final ObjectMapper MAPPER = new ObjectMapper();
     }
 
     /** Compresses the body with gzip if requestHeaders accept that. It takes too long for an event loop. */
-public ApiResponse compressIfAccepted(HttpHeaders requestHeaders) {
-ApiResponse varying = withHeader("vary", "accept-encoding");
-if (!ACCEPTS_GZIP.matcher(String.join(",", requestHeaders.getAll(HttpHeaderNames.ACCEPT_ENCODING))).find()) {
-return varying;
-}
-ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-output.write(body);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-return new ApiResponse(status, contentType, compressed.toByteArray(), varying.headers).withHeader("content-encoding", "gzip");
-}
+    public ApiResponse compressIfAccepted(HttpHeaders requestHeaders) {
+        ApiResponse varying = withHeader("vary", "accept-encoding");
+        if (!ACCEPTS_GZIP
+                .matcher(String.join(",", requestHeaders.getAll(HttpHeaderNames.ACCEPT_ENCODING)))
+                .find()) {
+            return varying;
+        }
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(body);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new ApiResponse(status, contentType, compressed.toByteArray(), varying.headers)
+                .withHeader("content-encoding", "gzip");
+    }
 
-public ApiResponse withHeader(String name, String value) {
+    public ApiResponse withHeader(String name, String value) {
         Map<String, String> newHeaders = new HashMap<>(headers);
         newHeaders.put(name, value);
         return new ApiResponse(status, contentType, body, newHeaders, streamedParts, producer, refusal);

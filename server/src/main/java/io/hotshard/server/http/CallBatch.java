@@ -127,9 +127,9 @@ public final class CallBatch {
             if (name.equals("function") && token == JsonToken.VALUE_STRING && function == null) {
                 function = parser.getText();
             } else if (name.equals("requestId") && token == JsonToken.VALUE_STRING && requestIds == null) {
-requestIds = List.of(parser.getText());
-} else if (name.equals("requestId") && token == JsonToken.VALUE_NULL && requestIds == null) {
-requestIds = List.of();
+                requestIds = List.of(parser.getText());
+            } else if (name.equals("requestId") && token == JsonToken.VALUE_NULL && requestIds == null) {
+                requestIds = List.of();
             } else if (name.equals("cancel") && token.isBoolean() && isCancellation == null) {
                 isCancellation = parser.getBooleanValue();
             } else if (name.equals("arguments") && token == JsonToken.START_OBJECT && arguments == null) {
@@ -146,7 +146,8 @@ requestIds = List.of();
             throw new InvalidArgumentException(
                     "call " + parser.getParsingContext().pathAsPointer() + " needs the fields function and arguments");
         }
-        return new JsonCall(function, requestIds == null ? List.of() : requestIds, arguments, Boolean.TRUE.equals(isCancellation));
+        return new JsonCall(
+                function, requestIds == null ? List.of() : requestIds, arguments, Boolean.TRUE.equals(isCancellation));
     }
 
     private static void requireForm(boolean condition, String message) {

@@ -191,13 +191,14 @@ public final class HttpRouter {
     }
 
     public static ApiResponse createNotFoundResponse(String path) {
-return ApiResponse.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
-}
+        return ApiResponse.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
+    }
 
-private ApiResponse createUnroutedResponse(HttpMethod method, String path) {
+    private ApiResponse createUnroutedResponse(HttpMethod method, String path) {
         String allowedMethods = routes.stream()
                 .filter(route -> route.matchesPath(path))
-                .map(route -> route.method().name()).distinct()
+                .map(route -> route.method().name())
+                .distinct()
                 .collect(Collectors.joining(", "));
         if (allowedMethods.isEmpty()) {
             return createNotFoundResponse(path);

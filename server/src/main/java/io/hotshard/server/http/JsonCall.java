@@ -59,7 +59,10 @@ final class JsonCall {
             throw new HotshardException(
                     ErrorCode.UNKNOWN_FUNCTION,
                     Outcome.NOT_APPLIED,
-                    function != null && function.isBulk() ? "bulk function '" + functionName + "' is not served over HTTP; call it with the Java client and an admin token" : "there is no function named '" + functionName + "'");
+                    function != null && function.isBulk()
+                            ? "bulk function '" + functionName
+                                    + "' is not served over HTTP; call it with the Java client and an admin token"
+                            : "there is no function named '" + functionName + "'");
         }
         isKnownRead = signature.readOnly();
         if (isKnownRead && isCancellation) {

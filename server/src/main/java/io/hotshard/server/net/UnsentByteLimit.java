@@ -100,7 +100,8 @@ public final class UnsentByteLimit {
         /** Counts checks and not time, so a pause of this process closes no connection. */
         private void closeIfStalled(WritePosition previousPosition, int previousCheckCount) {
             WritePosition position = getWritePosition();
-            int stalledCheckCount = position.equals(previousPosition) && !hasKernelSentData() ? previousCheckCount + 1 : 0;
+            int stalledCheckCount =
+                    position.equals(previousPosition) && !hasKernelSentData() ? previousCheckCount + 1 : 0;
             if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && usedBytes.get() >= limitBytes.getAsLong() / 2) {
                 // The pipeline's close would wait for TLS to send close_notify behind the unsent bytes.
                 channel.unsafe().close(channel.voidPromise());
@@ -110,11 +111,13 @@ public final class UnsentByteLimit {
         }
 
         /** The kernel accepts more bytes only once a third of its buffer is free, which takes a slow reader many seconds. */
-private boolean hasKernelSentData() {
-return channel instanceof EpollSocketChannel socket && socket.isActive() && socket.tcpInfo().lastDataSent() < STALL_CHECK_INTERVAL_MS;
-}
+        private boolean hasKernelSentData() {
+            return channel instanceof EpollSocketChannel socket
+                    && socket.isActive()
+                    && socket.tcpInfo().lastDataSent() < STALL_CHECK_INTERVAL_MS;
+        }
 
-private WritePosition getWritePosition() {
+        private WritePosition getWritePosition() {
             ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
             return buffer == null
                     ? new WritePosition(completedWriteCount, 0, 0)

@@ -1,21 +1,22 @@
 package io.hotshard.server.net;
 
-import java.net.Socket;
-import org.junit.jupiter.api.Test;
-import io.netty.channel.EventLoopGroup;
-import io.hotshard.client.net.Transports;
-import io.netty.buffer.Unpooled;
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.net.InetAddress;
-import java.io.IOException;
-import io.netty.channel.ChannelOption;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelHandlerContext;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.client.net.Transports;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 
 final class SlowReaderTest {
     private static final int SEND_BUFFER_BYTES = 4 << 20;
@@ -32,17 +33,23 @@ final class SlowReaderTest {
         UnsentByteLimit limit = new UnsentByteLimit(() -> 1);
         EventLoopGroup group = Transports.createEventLoopGroup(1, "slow-reader-test");
         try (Socket client = new Socket()) {
-            Channel server = new ServerBootstrap().group(group).channel(Transports.getServerChannelType())
+            Channel server = new ServerBootstrap()
+                    .group(group)
+                    .channel(Transports.getServerChannelType())
                     .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                     .childHandler(new ChannelInboundHandlerAdapter() {
                         @Override
                         public void channelActive(ChannelHandlerContext context) {
                             UnsentByteLimit.Account account = limit.openAccount(context.channel());
                             account.addBytes(RESPONSE_BYTES);
-                            account.releaseAfterWrite(context.writeAndFlush(Unpooled.wrappedBuffer(new byte[RESPONSE_BYTES])), RESPONSE_BYTES);
+                            account.releaseAfterWrite(
+                                    context.writeAndFlush(Unpooled.wrappedBuffer(new byte[RESPONSE_BYTES])),
+                                    RESPONSE_BYTES);
                         }
                     })
-                    .bind(InetAddress.getLoopbackAddress(), 0).sync().channel();
+                    .bind(InetAddress.getLoopbackAddress(), 0)
+                    .sync()
+                    .channel();
             client.setReceiveBufferSize(2 * STEP_BYTES);
             client.connect(server.localAddress());
 
