@@ -13,6 +13,9 @@ final class Applier {
     /** Above this many unapplied entries, a slice lasts until it has applied more than has newly committed. */
     private static final int MAX_BACKLOG_ENTRIES = 64;
 
+    /** Applying this much takes about 80 ms, far longer than a transfer of leadership. */
+    private static final long MAX_BACKLOG_BYTES = 8 * 1024 * 1024;
+
     private final Log log;
     private final StateMachine stateMachine;
     private final Clock clock;
@@ -53,6 +56,12 @@ final class Applier {
 
     boolean isLeading() {
         return leading;
+    }
+
+    /** Returns whether so many committed entries are unapplied, as after a restart, that another replica would serve sooner. */
+    boolean isReplaying() {
+        return appliedPosition.index() < commitIndex
+                && log.getBytesAfter(appliedPosition.index()) - log.getBytesAfter(commitIndex) > MAX_BACKLOG_BYTES;
     }
 
     void advanceCommitIndex(long index) {

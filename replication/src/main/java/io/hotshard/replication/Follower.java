@@ -330,7 +330,7 @@ final class Follower implements Role {
                 checkpointReceiver == null ? TransferProgress.NONE : checkpointReceiver.getProgress(),
                 context.clock.getWallTimeMs(),
                 context.confirmedTime.readClockLagMs(),
-                context.canStandForElection() && !context.isLastResort(),
+                context.canStandForElection() && !context.isLastResort() && !context.applier.isReplaying(),
                 context.isOutOfMemory(),
                 context.isNearlyFull(),
                 context.getDiskState(),

@@ -163,6 +163,10 @@ final class Leader implements Role {
         if (!context.getWaivedNodeIds().isEmpty() && replicators.hasVerifiedMajority()) {
             context.endWaiver();
         }
+        if (applier.getCommitIndex() >= termStartIndex && applier.isReplaying()) {
+            // The longest log wins an election, but a follower can acknowledge entries while it replays.
+            transfer.startTransfer(Frames.NO_NODE);
+        }
         replicators.updatePauses();
         quorumClock.prepareRequests();
         long deadlineNs = Math.min(quorumDeadlineNs, entrySender.poll());

@@ -206,6 +206,25 @@ final class ElectionTest {
     }
 
     @Test
+    void handsOverAtOnceIfItWinsWhileItReplaysItsLog() {
+        TestCluster cluster = TestCluster.startCluster(1, 3);
+        TestNode replayingNode = cluster.getNode(1);
+        replayingNode.store.backlogged = true;
+        for (int count = 0; count < 40; count++) {
+            cluster.getNode(0).appendBatch(256 * 1024);
+            cluster.runForMs(20);
+        }
+        assertFalse(cluster.getNode(0).replica.transferLeadership(1));
+        cluster.dropFilter = packet -> packet.receiverNodeId() == 2;
+        cluster.commitBatches(1);
+        cluster.getNode(0).crashProcess();
+        cluster.healNetwork();
+
+        cluster.waitUntil(500, () -> replayingNode.getRole() == ReplicaStatus.Role.LEADER);
+        cluster.waitUntil(100, cluster.getNode(2)::isServing);
+    }
+
+    @Test
     void transfersLeadershipAwayFromStalledDisk() {
         TestCluster cluster = TestCluster.startCluster(1, 3);
         cluster.getNode(0).setLogStalled(true);
