@@ -22,6 +22,13 @@ final class BatchPacer {
     private static final long MAX_EXECUTION_NS = 2_000_000;
 
     private static final int MEAN_WEIGHT = 16;
+    private static final int FULL_BATCH_BYTES = 256 * 1024;
+
+    /** Holds the longest interval of a saturated leader, which can least afford more cycles. */
+    private static final int MANY_OWNER_FULL_BATCH_BYTES = 512 * 1024;
+
+    /** A batch of this size closes regardless of the interval. Each call reads it, and this class is not inlined. */
+    int fullBatchBytes = FULL_BATCH_BYTES;
 
     private final LongSupplier commitLatencyNs;
     private final long minIntervalNs;
@@ -59,6 +66,7 @@ final class BatchPacer {
 
     void setOwnerCount(int ownerCount) {
         hasManyOwners = ownerCount >= MANY_OWNER_COUNT;
+        fullBatchBytes = hasManyOwners ? MANY_OWNER_FULL_BATCH_BYTES : FULL_BATCH_BYTES;
     }
 
     /** Halves the current interval, except with many owners, one of which nearly always has a contended row. */

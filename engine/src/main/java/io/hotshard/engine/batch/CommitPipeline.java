@@ -21,10 +21,7 @@ import java.util.List;
  * batch and a confirmation round.
  */
 public final class CommitPipeline {
-    /** A batch of this size closes regardless of the interval. */
-    private static final int FULL_BATCH_BYTES = 256 * 1024;
-
-    /** So does one that replaces this many bytes, which bounds the work of its commit and of its undo. */
+    /** A batch that replaces this many bytes closes regardless of the interval, which bounds the work of its commit and of its undo. */
     private static final int FULL_UNDO_BYTES = 4 * 1024 * 1024;
 
     private static final int MAX_PACED_BATCHES_IN_FLIGHT = 4;
@@ -198,7 +195,7 @@ public final class CommitPipeline {
 
     public boolean isOpenBatchFull() {
         UndoLog undoLog = effects.getUndoLog();
-        return effects.getLength() + openBatch.replies.getReplyBytes() >= FULL_BATCH_BYTES
+        return effects.getLength() + openBatch.replies.getReplyBytes() >= pacer.fullBatchBytes
                 || undoLog.getLength() + undoLog.getRetainedBytes() >= FULL_UNDO_BYTES;
     }
 

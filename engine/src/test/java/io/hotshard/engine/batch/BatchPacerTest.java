@@ -55,4 +55,14 @@ final class BatchPacerTest {
         pacer.shortenInterval();
         assertEquals(5_000_000, pacer.getCloseTimeNs());
     }
+
+    @Test
+    void allowsLargerBatchesOnlyWithManyOwners() {
+        BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
+        int defaultBytes = pacer.fullBatchBytes;
+        pacer.setOwnerCount(300);
+        assertEquals(2 * defaultBytes, pacer.fullBatchBytes);
+        pacer.setOwnerCount(8);
+        assertEquals(defaultBytes, pacer.fullBatchBytes);
+    }
 }
