@@ -60,6 +60,12 @@ The profile does not say who asked for the memory, so both candidates changed.
 
 Locally, with three replicas of 48 shards and a quarter of the rate, the leader then spent 33 ms in C2 during the first second. It discarded four small methods, and no other node more than two.
 
+## A new leader
+
+In that local cluster, a killed leader's successor had five small traps when it took over. But 2.3 s later the controller replaced the lost voter with an arbiter, which the
+warm-up had never seen. That caused 23 traps in replication on the new leader, and as many on the arbiter's node. The relayed stage now leaves one node stopped until it has an
+arbiter, which takes about 4 s. With `ScaleScenario`'s CPU model, 40 shards and a stall of 300 ms before the crash, the first order came after 50 ms, and 99% of the queued ones within 325.
+
 ## Wrong guesses
 
 - **Steal comes from halting, so a spinning core would avoid it.** Steal was 1% during the warm-up, at 1.9 busy cores, and 30% at 0.4 cores later. But it

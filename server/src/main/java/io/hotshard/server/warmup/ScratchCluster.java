@@ -163,9 +163,17 @@ final class ScratchCluster implements AutoCloseable {
         nodes.forEach(running -> running.node().getInjectedFaults().startSlowDisk(delayMs, durationMs));
     }
 
-    /** Stops the node that has run longest, without a handover, and starts it again. */
-    void restartNextNode() throws IOException {
+    boolean hasArbiter() {
+        return nodes.element().node().getClusterState().getDataShards().stream()
+                .anyMatch(shard -> !shard.replicas().arbiterNodeIds().isEmpty());
+    }
+
+    /** Stops the node that has run longest, without a handover. {@link #startStoppedNode} must follow. */
+    void stopNextNode() {
         nodes.remove().close();
+    }
+
+    void startStoppedNode() throws IOException {
         startNode(restartCount++ % layout.nodeCount());
     }
 

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare
  * branches: those of many shards, backlogs, failovers, late requests, an isolation, exports, a backup and a shutdown. The second
- * runs cheap, steady traffic until the JIT is idle, through relays if the real cluster has any. See journal/design/warm-up.md.
+ * has slow disks at first, and then runs cheap, steady traffic until the JIT is idle. If the real cluster has relays and arbiters, so
+ * does this one. See journal/design/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -58,7 +59,7 @@ final class WarmUp {
     private static final long SLOW_DISK_DURATION_MS = 500;
     private static final int SLOW_DISK_BURST_COUNT = 3;
     private static final int SLOW_DISK_BURST_ROUND_COUNT = 96;
-    private static final long ISOLATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long PLACEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long LATE_REQUEST_AGE_MS = 5_000;
     /** After this time, a warm-up that a function has blocked is abandoned. */
     private static final long STOP_TIMEOUT_MS = 5_000;
@@ -226,13 +227,15 @@ final class WarmUp {
     /** A move shares its links with loans, so a node's first one discards the compiled code of those. */
     private void isolatePartition(ScratchCluster cluster, WarmUpClients clients) {
         CompletableFuture<?> command = cluster.startIsolation();
-        long deadlineNs = System.nanoTime() + ISOLATION_TIMEOUT_NS;
-        boolean hasIsolatedPartition = false;
-        while (!hasIsolatedPartition
-                && !command.isCompletedExceptionally()
-                && System.nanoTime() - deadlineNs < 0
-                && runLightBursts(clients)) {
-            hasIsolatedPartition = cluster.hasIsolatedPartition();
+        runBurstsUntil(clients, () -> command.isCompletedExceptionally() || cluster.hasIsolatedPartition());
+    }
+
+    /** Runs light bursts until the controller has made isDone true, or for at most PLACEMENT_TIMEOUT_NS. */
+    private void runBurstsUntil(WarmUpClients clients, BooleanSupplier isDone) {
+        long deadlineNs = System.nanoTime() + PLACEMENT_TIMEOUT_NS;
+        boolean canContinue = true;
+        while (canContinue && !isDone.getAsBoolean() && System.nanoTime() - deadlineNs < 0) {
+            canContinue = runLightBursts(clients);
         }
     }
 
@@ -253,8 +256,18 @@ final class WarmUp {
         cluster.stallExecutors(STALL_MS);
         CompletableFuture<?> results = clients.submitRounds(HEAVY_BURST_ROUND_COUNT, requestAgeMs);
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(STALL_MS));
-        cluster.restartNextNode();
+        cluster.stopNextNode();
+        cluster.startStoppedNode();
         waitForBurst(results);
+    }
+
+    /** An arbiter joins two seconds after a leader's loss, while the successor still drains its backlog. */
+    private void replaceNodeWithArbiter(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+        cluster.stopNextNode();
+        runBurstsUntil(clients, cluster::hasArbiter);
+        runLightBursts(clients);
+        cluster.startStoppedNode();
+        runBurstsUntil(clients, () -> !cluster.hasArbiter());
     }
 
     private void runUntilCompiled(ScratchCluster cluster, WarmUpClients clients) throws IOException {
@@ -268,6 +281,9 @@ final class WarmUp {
             if (failoverCount < RELAYED_FAILOVER_COUNT && cluster.isRelaying()) {
                 failoverCount++;
                 failOverWithBacklog(cluster, clients, 0);
+                if (failoverCount == RELAYED_FAILOVER_COUNT) {
+                    replaceNodeWithArbiter(cluster, clients);
+                }
             }
             waitForBurst(clients.submitRounds(HEAVY_BURST_ROUND_COUNT, 0));
             long callCount = resultCount + clients.getResultCount();

@@ -144,6 +144,31 @@ final class WarmUpTest {
         }
     }
 
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.MINUTES)
+    void replacesStoppedNodeWithArbiterInRelayedLayout(@TempDir Path directory) throws Exception {
+        try (ScratchCluster cluster = new ScratchCluster(
+                directory.resolve("scratch"),
+                new Catalog(new TicketingApplication()),
+                ScratchCluster.Layout.RELAYED,
+                1,
+                null)) {
+            cluster.startNodes();
+            try (WarmUpClients clients =
+                    new WarmUpClients(cluster.getClusterFile(), new TicketingApplication()::createWarmUpCalls)) {
+                clients.submitRounds(1, 0).join();
+            }
+            cluster.stopNextNode();
+            while (!cluster.hasArbiter()) {
+                Thread.sleep(200);
+            }
+            cluster.startStoppedNode();
+            while (cluster.hasArbiter()) {
+                Thread.sleep(200);
+            }
+        }
+    }
+
     /** Returns an application that has no warm-up calls, and adds its version to warmedVersions when asked for them. */
     private static LoadedApplication createVersion(long version, List<Long> warmedVersions) {
         Application application = new FiniteApplication() {
