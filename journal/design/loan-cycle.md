@@ -85,8 +85,26 @@ Three loops on two cores had 7.7/18 in another sandbox. The two-loop run beside 
 that stalls has few long samples among many short ones. The slowest relay loses its clients and owners at three times the median, and 20 ms above it.
 The thresholds are reasoned, and were tested only in the simulator. Clients do not return to a relay that has recovered.
 
+## Where a purchase waits
+
+A variant of `ScaleScenario` had 40 shards, 8 relays, 160 clients and 137,000 calls/s of 3.5 us, with one-way delays and disk steps of 0.4 to 4 ms. It gave 61/97 and 2,100 packets/s,
+where real servers with 8 relays had about 60/103 and 2,500. One seed, one second. Cells are mean waits in ms.
+
+| | To the relay | In it | To the leader | Queue | To the flush | Loan | To execute | To the close | Commit | Reply | p50/p99 | Packets/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **An interval of 16 ms** | 10.5 | 5.4 | 4.3 | 2.2 | 6.8 | 12.3 | 2.5 | 8.7 | 6.2 | 3.6 | 61/97 | 2,080 |
+| Its slowest 2% | 19.8 | 12.1 | 4.8 | 4.7 | 12.1 | 19.2 | 3.0 | 11.3 | 7.2 | 3.8 | | |
+| Granted calls first, except during a commit | 10.3 | 5.5 | 4.2 | 2.7 | 6.1 | 12.4 | 2.5 | 8.8 | 5.9 | 3.6 | 61/97 | 2,050 |
+| Also a close that waits 8 ms for them, and a longer gathering | 11.1 | 7.8 | 3.6 | 2.3 | 7.2 | 12.4 | 1.6 | 8.1 | 6.2 | 3.7 | 62/102 | 2,320 |
+| Rounds of twice the median, up to 6 ms | 10.3 | 4.2 | 4.0 | 2.6 | 6.5 | 12.0 | 3.1 | 9.1 | 6.0 | 3.7 | 61/92 | 2,100 |
+| A second flush, after the new calls | 9.6 | 7.6 | 3.5 | 1.4 | 3.6 | 10.9 | 1.4 | 7.2 | 6.2 | 3.9 | 55/86 | 3,630 |
+| An interval of 12 ms | 8.4 | 6.5 | 3.7 | 0.8 | 6.3 | 12.0 | 1.3 | 6.3 | 5.9 | 3.6 | 54/79 | 2,770 |
+
+I had expected the order of execution to save a cycle. It cannot: a loan, its execution and the commit take 22 ms, which is two cycles of 12 or of 16 ms. A shorter interval is the cheapest way to
+buy latency with packets. An interval of 24 ms gave a saturated leader 1% more throughput, since a stream's credit covers only 25 ms. That model has no cost per owner, so it understates the gain.
+
 ## What remains
 
 - A hot shard that is not isolated also lends, and each early grant flushes its links out of phase.
 - The precedence of new calls has shown no gain by itself.
-- A batch is full at 256 KiB, which shortens the interval from about 100,000 attempts/s on.
+- A batch was full at 256 KiB, which shortened the interval from about 100,000 attempts/s on. With 32 or more owners the limit is now 512 KiB. That was not timed by itself.

@@ -51,3 +51,21 @@ spills on a saturated node, and that was not tested.
 - A shard's replicas spilled within 13 ms of each other. Each now ends its first generation at a random 50 to 100%.
 - Writing the commit index with the next entry (72668c47) saved an fsync, but broke the witness tests, and ebbb36f3 reverted it.
 - A spill and the next generation's prefault started together, and took both cores. The later runs above had them in sequence. The product now maps it when the open generation is half full.
+
+## Eight variants of pacing and scheduling
+One build switched variants every 3 s during 72 s of `churn`, on an idle 32-core EPYC machine, unaudited. Each column is one cluster. A cell is the
+median of 4 to 6 one-second windows, as paid p50/p99. The default had 450 batches/s, commits of 1.3 ms, and a loop that was 88% busy, of which 48 points were the executor.
+
+| Variant | Default settings | No relays | Three loops |
+|---|---|---|---|
+| **Default** | 8.1/16 | 9.2/18 | 8.2/17 |
+| Links flush on their timer, and not at commits | 7.8/16 | 9.2/21 | 7.1/15 |
+| An interval of half a commit latency, not 1.5 | 7.5/16 | 11.4/30 | 7.6/16 |
+| Both | 7.9/17 | 10.4/21 | 7.0/14 |
+| An interval that is 1 ms longer | 10.6/20 | 10.6/22 | 10.2/20 |
+| The leader's loop alone on one core | 9.4/20 | 8.8/18 | 7.6/17 |
+| `SCHED_IDLE` for background disk threads, the prefaulter and the compilers | 8.1/16 | 8.4/18 | 7.5/14 |
+| Relays do not hold their bursts | 9.9/18 | 9.7/20 | 9.8/20 |
+
+No variant comes near the target of 12, and none gains in all columns, so none was adopted. A call takes 3.0 us in that executor, against 1.6 in `scripts/benchmark-executor` on the same
+kind of processor. There, C2's default inlining limits gave 1,510 ns for 1,571, in one run.
