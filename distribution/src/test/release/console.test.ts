@@ -208,7 +208,7 @@ describe("the web console", { skip }, () => {
     const crowd = await cluster.startJavaClient(`
       for (int round = 0; round < 6_000; round++, Thread.sleep(20)) {
         for (int index = 0; index < 50; index++) {
-          client.callAsync(Functions.GET_WALLET, new WalletRequest(42));
+          client.callAsync(Functions.TRANSFER_FUNDS, new TransferFundsRequest(42, 43, 1));
         }
       }`);
     context.after(() => crowd.kill("SIGKILL"));
