@@ -111,6 +111,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Independent fault tests of interval loans](measurements/interval-loan-faults.md)
 - [Links and relays in a large cluster](measurements/large-clusters.md)
 - [Where a paid order's time goes](measurements/latency.md)
+- [An independent check of loans from several owners, arbiters and the schema lineage](measurements/loans-and-arbiters-check.md)
 - [The slow seconds of a long run](measurements/long-runs.md)
 - [An independent test of the memory budget](measurements/memory-limits.md)
 - [Tracing the slowest paid orders, and the start of a sale](measurements/one-machine-tail.md)
@@ -224,6 +225,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A call whose borrowed key was a scheduled call's ID never committed](bugs/loans/call-id-key-never-commits.md)
 - [A call starved if the key of a borrowed row changed between executions](bugs/loans/changing-row-keys.md)
 - [A deposed leader reported a lost move](bugs/loans/deposed-leader-reports-lost-move.md)
+- [One shard's outage blocked the loans of a healthy owner](bugs/loans/earlier-waiters-block-healthy-owner.md)
 - [The calls for a failed shard disabled the partition lock](bugs/loans/failed-owner-disables-partition-lock.md)
 - [Calls that borrowed large rows ended each leader in turn](bugs/loans/grants-exhaust-heap.md)
 - [Large loans were retransmitted until their calls timed out](bugs/loans/loan-retransmission-storm.md)

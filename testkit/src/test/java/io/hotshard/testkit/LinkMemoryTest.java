@@ -221,6 +221,30 @@ final class LinkMemoryTest {
         }
     }
 
+    @Test
+    void borrowsFreeRowWhileWaitersOfItsOwnersOtherRowFillTheHeap() {
+        try (Scenario scenario = Scenario.startWithHeap(SMALL_HEAP_BYTES)) {
+            CounterId lentId = scenario.getCounterId(THIRD, 0);
+            HeldFrames grants = scenario.network.holdFrames(frame ->
+                    frame.isFromShardToShard(THIRD, OWNER) && !frame.messages().isEmpty());
+            scenario.sendCall(INCREMENT, OWNER, lentId);
+            grants.waitForFrames(1);
+            DirectCall lastCall = null;
+            for (int round = 0; round < 40; round++) {
+                for (int count = 0; count < 100; count++) {
+                    lastCall = scenario.sendCall(READ, HOME, lentId);
+                }
+                scenario.cluster.runFor(5);
+            }
+            assertEquals(ErrorCode.OVERLOADED, lastCall.awaitError().code());
+
+            assertEquals(
+                    1,
+                    scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(THIRD, 1))
+                            .awaitCount());
+        }
+    }
+
     /** Each call also waits for a row of THIRD that the unresponsive OWNER has borrowed. */
     @Test
     void borrowsFromHealthyOwnerWhileAbandonedCallsStayForUnresponsiveOne() {

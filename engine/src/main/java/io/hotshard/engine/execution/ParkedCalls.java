@@ -18,6 +18,9 @@ import io.hotshard.protocol.Frames;
 import java.util.LinkedHashSet;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the calls that wait for lendable rows. They have a limit per shard, so a dead shard delays only its own. */
@@ -37,6 +40,10 @@ final class ParkedCalls {
     private final HeapAccount heap;
     private final HeapAccount dueCallHeap;
     private final Set<ExportCall> exportCalls = new LinkedHashSet<>();
+
+    /** The least charged bytes of each shard since the heap has lacked capacity. Those calls use none of its reserved part. */
+    private final Int2IntHashMap earlierBytesByShardId = new Int2IntHashMap(Integer.MAX_VALUE);
+
     private int callCount;
     private long parkedBytes;
 
@@ -58,16 +65,30 @@ final class ParkedCalls {
     /** Returns a shard for which call would wait and is not allowed to. A parked call keeps the share that it has. */
     OptionalInt findShardWithoutCapacity(ClientCall call, LendableAccesses accesses) {
         boolean hasHeap = heap.hasCapacity();
+        if (hasHeap && !earlierBytesByShardId.isEmpty()) {
+            earlierBytesByShardId.clear();
+        }
         if (hasSpareCapacity()) {
             return OptionalInt.empty();
         }
-        long shardBytes = hasHeap ? MAX_BYTES_PER_SHARD : computeReservedShardBytes(call, accesses.getKeys());
-        long maxShardBytes = loans.hasWaiters(accesses.getKeys()) ? computeSharedRowBytes(shardBytes) : shardBytes;
+        LongUnaryOperator usableBytes = loans.hasWaiters(accesses.getKeys())
+                ? ParkedCalls::computeSharedRowBytes
+                : LongUnaryOperator.identity();
+        long reservedBytes = usableBytes.applyAsLong(computeReservedShardBytes(call, accesses.getKeys()));
+        IntPredicate isFull = shardId -> isShardFull(shardId, usableBytes.applyAsLong(MAX_BYTES_PER_SHARD))
+                || (!hasHeap && isShardFull(shardId, updateEarlierBytes(shardId) + reservedBytes));
         return accesses.streamAwaitedShardIds()
                 .filter(shardId -> call.isParked()
-                        ? shardId != loans.getAwaitedShardId(call) && isShardFull(shardId, maxShardBytes)
-                        : parkedBytes >= MAX_BYTES || isShardFull(shardId, maxShardBytes))
+                        ? shardId != loans.getAwaitedShardId(call) && isFull.test(shardId)
+                        : parkedBytes >= MAX_BYTES || isFull.test(shardId))
                 .findFirst();
+    }
+
+    /** The earlier calls can wait for rows that an unavailable borrower has, and must not block the shard's other rows. */
+    private int updateEarlierBytes(int shardId) {
+        int byteCount = Math.min(earlierBytesByShardId.get(shardId), loans.countChargedBytes(shardId));
+        earlierBytesByShardId.put(shardId, byteCount);
+        return byteCount;
     }
 
     /** Returns whether a call may wait although it need not. */
