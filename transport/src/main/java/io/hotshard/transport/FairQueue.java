@@ -139,6 +139,7 @@ final class FairQueue<C extends StreamConnection> {
             proceed = handler.startCall(backlog.connection, calls, frame.arrivalNs);
         }
         frame.stream.servedWriteCount += writeCount;
+        frame.stream.totalWriteWaitNs += writeCount * (nowNs - frame.arrivalNs);
         frame.stream.servedReadCount += callCount - writeCount;
         frame.stream.getWindow(calls.getPriority()).removeCalls(callCount, true, nowNs);
         if (frame.stream.isCreditWithheld() && frame.stream.isSequenced()) {

@@ -52,6 +52,8 @@ final class InboundStream<C extends StreamConnection> {
     // The calls with and without a request ID, since ReadLimiter last reset these.
     int servedWriteCount;
     int servedReadCount;
+    /** The sum of the times that those writes were queued. */
+    long totalWriteWaitNs;
     // One for each list of AnswerScheduler.
     final StreamList.Node dueNode = new StreamList.Node(this);
     final StreamList.Node highPriorityNode = new StreamList.Node(this);

@@ -4,16 +4,19 @@ import io.hotshard.protocol.ReadLimits;
 import java.util.Collection;
 
 /**
- * Derives a leader's {@link ReadLimits} from the calls that it has served. While reads make up most of a backlog that also
- * delays writes, it lowers the rate of the busiest readers. It raises that limit again while there is no such backlog.
+ * Derives a leader's {@link ReadLimits} from the calls that it has served. While writes wait in a queue that serves mostly
+ * reads, it lowers the rate of the busiest readers. Otherwise it raises that limit again.
  */
 final class ReadLimiter {
     /** Fewer writes get their turns in the fair queues. */
     private static final int MIN_PROTECTED_WRITES_PER_SECOND = 1_000;
 
+    /** Credits keep the queue of a saturated leader at several times this delay. */
+    private static final long MAX_MEAN_WRITE_WAIT_NS = 5_000_000;
+
     private static final int MIN_READS_PER_SECOND = 500;
     private static final double DECREASE_FACTOR = 0.7;
-    private static final double INCREASE_FACTOR = 1.05;
+    private static final double INCREASE_FACTOR = 1.1;
     /** A limit that is this far above the busiest reader's rate ends. */
     private static final int MAX_UNUSED_FACTOR = 8;
     /** The rate of writes falls slowly, so that a stall lifts no limit. */
@@ -25,19 +28,22 @@ final class ReadLimiter {
     private double maxReadsPerSecond;
     private boolean hadReadBacklog;
 
-    /** Ends a period of durationNs, and resets the counts of streams. backlogCallCount includes the senders' calls. */
+    /** Ends a period of durationNs, and resets the counts of streams. */
     ReadLimits computeLimits(
-            Collection<? extends InboundStream<?>> streams, int backlogCallCount, long durationNs, long nowNs) {
+            Collection<? extends InboundStream<?>> streams, long durationNs, long nowNs) {
         long writeCount = 0;
+        long totalWriteWaitNs = 0;
         long readCount = 0;
         int maxReadCount = 0;
         int largeReaderCount = 0;
         for (InboundStream<?> stream : streams) {
             writeCount += stream.servedWriteCount;
+            totalWriteWaitNs += stream.totalWriteWaitNs;
             readCount += stream.servedReadCount;
             maxReadCount = Math.max(maxReadCount, stream.servedReadCount);
             largeReaderCount += stream.lastLargeReplyNs > nowNs - LARGE_READER_TIMEOUT_NS ? 1 : 0;
             stream.servedWriteCount = 0;
+            stream.totalWriteWaitNs = 0;
             stream.servedReadCount = 0;
         }
         double periodsPerSecond = 1e9 / durationNs;
@@ -46,7 +52,7 @@ final class ReadLimiter {
                 writesPerSecond * Math.pow(WRITE_RATE_DECAY_PER_SECOND, durationNs / 1e9));
         boolean hasReadBacklog = writesPerSecond >= MIN_PROTECTED_WRITES_PER_SECOND
                 && readCount > 2 * writeCount
-                && backlogCallCount > (double) (readCount + writeCount) * CreditWindow.TARGET_DELAY_NS / durationNs;
+                && totalWriteWaitNs > writeCount * MAX_MEAN_WRITE_WAIT_NS;
         adaptReadLimit(hasReadBacklog, maxReadCount * periodsPerSecond);
         return new ReadLimits((int) writesPerSecond, largeReaderCount, (int) maxReadsPerSecond);
     }

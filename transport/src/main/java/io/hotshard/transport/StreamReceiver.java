@@ -256,7 +256,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     private void updateReadLimits(long nowNs) {
         if (!isRelay) {
             answers.setReadLimits(readLimiter.computeLimits(
-                    streamsByConnection.values(), getBacklogCallCount(), nowNs - lastSweepNs, nowNs));
+                    streamsByConnection.values(), nowNs - lastSweepNs, nowNs));
         }
     }
 

@@ -57,8 +57,8 @@ final class ReadLimiterTest {
             reader.servedReadCount = (int) (readCount * fraction);
             servedFraction += fraction / periodCount;
             nowNs += PERIOD_NS;
-            int backlogCallCount = Math.max(0, writeCount + readCount - CAPACITY);
-            limits = limiter.computeLimits(List.of(writer, reader), backlogCallCount, PERIOD_NS, nowNs);
+            writer.totalWriteWaitNs = fraction < 1 ? writer.servedWriteCount * CreditWindow.TARGET_DELAY_NS : 0;
+            limits = limiter.computeLimits(List.of(writer, reader), PERIOD_NS, nowNs);
         }
         return servedFraction;
     }
