@@ -43,13 +43,15 @@ final class ReadLoad {
                 .limit(clientCount)
                 .toList();
         waitForFirstSale(clients.getFirst(), eventId);
+        long startCpuTimeNs = getCpuTimeNs();
         clients.forEach(client -> scheduleReads(client, readSupplier, readsPerNs));
         TimeUnit.SECONDS.sleep(secondCount);
         System.out.printf(
-                "Reads: %,d results/s, %,d errors/s, mean latency %.1f ms%n",
+                "Reads: %,d results/s, %,d errors/s, mean latency %.1f ms, %,d ns of CPU for each read%n",
                 RESULT_COUNT.sum() / secondCount,
                 ERROR_COUNT.sum() / secondCount,
-                TOTAL_LATENCY_NS.sum() / 1e6 / RESULT_COUNT.sum());
+                TOTAL_LATENCY_NS.sum() / 1e6 / RESULT_COUNT.sum(),
+                (getCpuTimeNs() - startCpuTimeNs) / (RESULT_COUNT.sum() + ERROR_COUNT.sum()));
         System.exit(0);
     }
 
@@ -65,6 +67,10 @@ final class ReadLoad {
                 () -> new Call<>(Functions.GET_ORDER, new OrderRequest(eventId, 1 + drawNumber(1_000_000)));
             default -> throw new IllegalArgumentException("kind=" + kind + " is unknown; see reads.sh");
         };
+    }
+
+    private static long getCpuTimeNs() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
     private static int drawNumber(int bound) {

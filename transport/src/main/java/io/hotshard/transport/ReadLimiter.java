@@ -29,8 +29,7 @@ final class ReadLimiter {
     private boolean hadReadBacklog;
 
     /** Ends a period of durationNs, and resets the counts of streams. */
-    ReadLimits computeLimits(
-            Collection<? extends InboundStream<?>> streams, long durationNs, long nowNs) {
+    ReadLimits computeLimits(Collection<? extends InboundStream<?>> streams, long durationNs, long nowNs) {
         long writeCount = 0;
         long totalWriteWaitNs = 0;
         long readCount = 0;

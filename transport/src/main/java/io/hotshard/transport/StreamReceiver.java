@@ -255,8 +255,7 @@ public final class StreamReceiver<C extends StreamConnection> {
 
     private void updateReadLimits(long nowNs) {
         if (!isRelay) {
-            answers.setReadLimits(readLimiter.computeLimits(
-                    streamsByConnection.values(), nowNs - lastSweepNs, nowNs));
+            answers.setReadLimits(readLimiter.computeLimits(streamsByConnection.values(), nowNs - lastSweepNs, nowNs));
         }
     }
 

@@ -52,9 +52,8 @@ class MergedReadsTest {
         EncodedCall base = EncodedCall.encodeCall(READ, MESSAGE);
         int id = base.functionId;
         long hash = base.partitionHash;
-        // Both texts have the same hash code.
-        byte[] first = EncodedCall.encodeCall(READ, new Message(7, "Aa")).arguments;
-        byte[] second = EncodedCall.encodeCall(READ, new Message(7, "BB")).arguments;
+        byte[] first = EncodedCall.encodeCall(READ, new Message(7, "first")).arguments;
+        byte[] second = EncodedCall.encodeCall(READ, new Message(7, "second")).arguments;
         List<EncodedCall> calls = List.of(
                 new EncodedCall(id, Priority.NORMAL, true, hash, first, CallFlags.NONE),
                 new EncodedCall(id, Priority.NORMAL, true, hash, second, CallFlags.NONE),

@@ -92,14 +92,15 @@ public final class ReadBudget<M> {
         this.relayCount = relayCount;
     }
 
-    /** Passes group to sender at once, or holds it for {@link #releaseGroups}. Returns false if it would wait too long. */
+    /** Passes group to sender, after any due ones, or holds it for {@link #releaseGroups}. Returns false if it would wait too long. */
     public boolean offerGroup(ReadGroup<M> group, long nowNs, Consumer<ReadGroup<M>> sender) {
         Lane lane = ensureLane(group);
         group.lane = lane;
         long costNs = computeCostNs(lane);
+        // A sender can offer many groups between two polls, and must not hold them while their budget is unused.
+        releaseLane(lane, costNs, nowNs, sender);
         if (lane.heldGroups.isEmpty()) {
-            if (lane.nextReleaseNs <= nowNs || costNs == 0) {
-                chargeLane(lane, costNs, nowNs);
+            if (tryChargeLane(lane, costNs, nowNs)) {
                 sender.accept(group);
                 return true;
             }
@@ -116,14 +117,7 @@ public final class ReadBudget<M> {
     public void releaseGroups(long nowNs, Consumer<ReadGroup<M>> sender) {
         for (int index = holdingLanes.size() - 1; index >= 0; index--) {
             Lane lane = holdingLanes.get(index);
-            long costNs = computeCostNs(lane);
-            while (!lane.heldGroups.isEmpty() && (lane.nextReleaseNs <= nowNs || costNs == 0)) {
-                chargeLane(lane, costNs, nowNs);
-                sender.accept(lane.heldGroups.remove());
-            }
-            if (lane.heldGroups.isEmpty()) {
-                holdingLanes.remove(index);
-            }
+            releaseLane(lane, computeCostNs(lane), nowNs, sender);
         }
     }
 
@@ -147,8 +141,21 @@ public final class ReadBudget<M> {
         return byteCount;
     }
 
-    private void chargeLane(Lane lane, long costNs, long nowNs) {
+    private void releaseLane(Lane lane, long costNs, long nowNs, Consumer<ReadGroup<M>> sender) {
+        while (!lane.heldGroups.isEmpty() && tryChargeLane(lane, costNs, nowNs)) {
+            sender.accept(lane.heldGroups.remove());
+            if (lane.heldGroups.isEmpty()) {
+                holdingLanes.remove(lane);
+            }
+        }
+    }
+
+    private boolean tryChargeLane(Lane lane, long costNs, long nowNs) {
+        if (lane.nextReleaseNs > nowNs && costNs > 0) {
+            return false;
+        }
         lane.nextReleaseNs = Math.max(lane.nextReleaseNs, nowNs - MAX_SAVED_NS) + costNs;
+        return true;
     }
 
     /** Returns the least mean time between two groups of lane. */
@@ -164,7 +171,8 @@ public final class ReadBudget<M> {
             int readerCount = Math.max(1, limits.largeReaderCount());
             seconds = Math.max(seconds, writeLoad * readerCount * lane.meanReplyBytes / LARGE_BYTES_PER_SECOND);
         }
-        return Math.min(MAX_WAIT_NS, (long) (seconds * NS_PER_SECOND * Math.max(1, holdingLanes.size())));
+        int laneCount = holdingLanes.size() + (lane.heldGroups.isEmpty() ? 1 : 0);
+        return Math.min(MAX_WAIT_NS, (long) (seconds * NS_PER_SECOND * laneCount));
     }
 
     private Lane ensureLane(ReadGroup<M> group) {

@@ -1,6 +1,7 @@
 package io.hotshard.transport.read;
 
 import io.hotshard.api.Priority;
+import io.hotshard.protocol.Fingerprints;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -27,6 +28,7 @@ public record ReadKey(
 
     @Override
     public int hashCode() {
-        return (Arrays.hashCode(arguments) * 31 + functionId) * 31 + Long.hashCode(partitionHash);
+        return Long.hashCode(
+                partitionHash ^ Fingerprints.computeFingerprint(functionId, arguments, 0, arguments.length));
     }
 }
