@@ -55,11 +55,11 @@ class WatchTableTest {
         List<Recorder> recorders =
                 Stream.generate(() -> new Recorder(100)).limit(10_000).toList();
         advanceMs(450);
-        setState("second");
+        setState("later");
         advanceMs(500);
 
         assertEquals(10, cluster.attempts.size());
-        recorders.forEach(recorder -> assertEquals(List.of("first", "second"), recorder.events));
+        recorders.forEach(recorder -> assertEquals(List.of("first", "later"), recorder.events));
         assertEquals(50, (cluster.nowNs - recorders.get(0).watch.getLastPollStartNs()) / 1e6, 2);
     }
 
@@ -72,10 +72,10 @@ class WatchTableTest {
         setState("third");
         Recorder second = new Recorder(100);
         assertEquals(Long.MIN_VALUE, second.watch.getLastPollStartNs());
-        cluster.attempts.get(1).sendReply(encodeState("second"));
+        cluster.attempts.get(1).sendReply(encodeState("later"));
         advanceMs(100);
 
-        assertEquals(List.of("first", "second", "third"), first.events);
+        assertEquals(List.of("first", "later", "third"), first.events);
         assertEquals(List.of("third"), second.events);
     }
 
@@ -127,13 +127,13 @@ class WatchTableTest {
         Recorder second = new Recorder(100);
         advanceMs(50);
         first.watch.close();
-        setState("second");
+        setState("later");
         advanceMs(100);
         second.watch.close();
         advanceMs(1_000);
 
         assertEquals(List.of("first"), first.events);
-        assertEquals(List.of("first", "second"), second.events);
+        assertEquals(List.of("first", "later"), second.events);
         assertEquals(2, cluster.attempts.size());
         assertEquals(Long.MAX_VALUE, watches.getNextPollNs());
     }
