@@ -51,7 +51,31 @@ pessimistic with fewer, or where relays merge the packets of several shards.
 An unannounced date joins a shared shard with room. That needs no new shard and changes no relay. `SaleBalancer` stores a measured rate that exceeds the expected one,
 and decides on stored rates only. They never fall, so its moves cannot oscillate with the load. A backlog that drains for over 2 s raises a rate too; repeating `isolate` resets it.
 
+## Results
+`scripts/simulate tour 300`, seed 1, once: 90 reserved two-core and 210 one-core nodes, 52 dates at their full rates, and 66,000 other calls/s. Isolating 50 dates took 6.4 s of
+simulated time. No call failed, each survivor led at most one shared shard, and the audit passed. Times are in ms.
+
+| Step | Seconds | Paid/s | Paid p50; p99 | Longest gap: any date; any wallet shard | Busiest node: packets/s; CPU |
+|---|---|---|---|---|---|
+| The sale starts | 1 | 452,342 | 43; 128 | 86; 99 | 15,775; 87% |
+| The hottest leader's zone loses power | 2 | 475,429 | 50; 347 | 269; 252 | 19,219; 88% |
+| It stays lost | 1 | 478,343 | 47; 137 | 75; 85 | 17,828; 91% |
+| It returns | 2 | 477,945 | 46; 121 | 74; 98 | 17,825; 88% |
+
+The model's stalls do not depend on load, so it is optimistic about nodes with that many packets. The outage was too short for the controller to act.
+
+Six real nodes with six general shards ran on four shared cores, once each:
+
+| Command for 50 dates | Seconds |
+|---|---|
+| `isolate` on an idle cluster | 6.7 |
+| `isolate --undo` | 12.1 |
+| `isolate` during `bench tour` at 1,500 and 3,000 attempts/s. Both audits passed, but the paid p99 of a second reached 3.1 s, and the generator lagged. | 16.5; 23.0 |
+| `restore` of 8 MB, while backups lacked the rates, so that each date got its own shard in turn | 77 |
+
+A backup now lists the rates, and `restore` sends one command. The cause of the high p99 during the real moves is unknown. On 39 simulated nodes, the same moves
+at 4,700 purchases/s kept every second's p99 at 102 ms or less.
+
 ## Limits
 - A source shard moves one range at a time, so a cluster with few general shards takes longer.
-- A backup does not store the rates. `restore` gives each partition its own shard, and `isolate` packs them again.
 - All nodes are assumed to have the same capacity, and all functions the same cost.

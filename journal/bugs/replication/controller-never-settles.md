@@ -8,4 +8,5 @@
 blocked the change. [That](../../design/arbiters.md#the-controller) was fixed in 63a52dd7, which the examined tree lacked. 1,500 seeds of e62a574f passed.
 
 **The kind.** The simulator reaches such a state rarely, and takes a second for each seed. `PolicyConvergenceTest` runs only the policies, with random zones, faults, loads and commands, in a
-model where a change waits for its new members. It requires that the directory stops changing.
+model where a change waits for its new members. It requires that the directory stops changing. With the former `ArbiterPlanner`, 2 of 1,000 seeds fail, one of them among the 100 that CI runs; now none does.
+Its first version found nothing, because changes completed before a new member could fail.

@@ -20,4 +20,4 @@ Refusing to stand would not work, because the survivor cannot win against a long
 
 **What remains** is the start of the process, and the load of the checkpoint, which precedes the first acknowledgement.
 
-**Test.** `ElectionTest.handsOverAtOnceIfItWinsWhileItReplaysItsLog`.
+**Test.** `ElectionTest.handsOverAtOnceIfItWinsWhileItReplaysItsLog`. No random seed has such a backlog, so 400 ran with a threshold of 512 bytes, and passed.

@@ -7,6 +7,7 @@ import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.BackupManifest;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.BackupWriter;
+import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.backup.BackupDirectory;
@@ -84,7 +85,7 @@ final class BackupCommand extends BaseCommand {
             writer.copyShards();
             Map<String, Attachment> attachments =
                     new TreeMap<>(ApplicationArchive.fetchFiles(cluster).attachmentsByName());
-            List<String> partitions = new AdminClient(cluster).getClusterState().listPartitionsIsolatedByOperator();
+            List<String> partitions = IsolationList.formatEntries(new AdminClient(cluster).getClusterState());
             attachments.put(IsolationArchive.ATTACHMENT_NAME, IsolationArchive.createAttachment(partitions));
             BackupManifest manifest = writer.finishBackup(attachments);
             getOutput().println("Backed up " + progress.summarizeBackup(manifest) + ".");

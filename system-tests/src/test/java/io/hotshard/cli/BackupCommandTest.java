@@ -14,6 +14,7 @@ import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.PrivateFilesTest;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminClient;
@@ -124,12 +125,18 @@ final class BackupCommandTest {
                 TestCluster target = startCluster("target", 3, Transport.PLAINTEXT, null)) {
             source.fundWallets();
             runCommand(0, "source", "isolate fan:1");
+            runCommand(0, "source", "isolate --force --node-capacity 5000 fan:2=200 fan:3=100");
             runCommand(0, "source", "backup --directory " + backup);
 
             runCommand(0, "target", "restore --directory " + backup);
 
             ClusterState state = new AdminClient(target.file).getClusterState();
             assertTrue(state.getOwner(Isolation.hashPartition("fan:1")).isIsolatedByOperator());
+            ShardRecord sharedShard = state.getOwner(Isolation.hashPartition("fan:2"));
+            assertEquals(
+                    List.of(new Isolation("fan:2", false, 200), new Isolation("fan:3", false, 100)),
+                    sharedShard.isolations());
+            assertEquals(5_000, sharedShard.nodeCallsPerSecond());
             assertEquals(source.readBalances(), target.readBalances());
         }
     }

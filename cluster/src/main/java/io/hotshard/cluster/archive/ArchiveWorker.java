@@ -9,6 +9,7 @@ import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
 import io.hotshard.cluster.deployment.Blob;
@@ -306,7 +307,7 @@ public final class ArchiveWorker implements AutoCloseable {
         if (isCheckpointDue) {
             pruneCatalog(requests);
         }
-        StreamCatalog nextCatalog = catalog.createCatalog(logClient.getState().listPartitionsIsolatedByOperator());
+        StreamCatalog nextCatalog = catalog.createCatalog(IsolationList.formatEntries(logClient.getState()));
         Written last = written;
         boolean isCheckpoint = isCheckpointDue || last == null || !nextCatalog.equals(last.catalog());
         checkpointSequence = isCheckpoint ? sequence : checkpointSequence;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstUses by the ID of any shard, the time of the first batch of this slice that depends on it
  * @param abandonments by shard ID, when the shard was found to have no replicas
  * @param deploys by version of the application, the time of its first batch in this slice
- * @param isolatedPartitions those that an operator has isolated
+ * @param isolatedPartitions the entries of an {@link io.hotshard.cluster.backup.IsolationList}
  */
 record StreamCatalog(
         int initialShardCount,

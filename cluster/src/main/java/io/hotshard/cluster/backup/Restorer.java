@@ -80,15 +80,15 @@ public final class Restorer {
     }
 
     /**
-     * Creates the backup's shards that the cluster lacks, unless it has data or has begun a restore. partitions are those
-     * that an operator had isolated.
+     * Creates the backup's shards that the cluster lacks, unless it has data or has begun a restore. isolations are the
+     * entries of an {@link IsolationList}.
      */
-    public void createShards(List<String> partitions, Consumer<String> progress) throws IOException {
+    public void createShards(List<String> isolations, Consumer<String> progress) throws IOException {
         askAllShards(new GetRestoreStatus());
         if (statusesByShardId.values().stream().allMatch(status -> status.phase() == Phase.EMPTY)) {
             new ShardProvisioner(
                             environment, layout, backup.getManifest().getSizeBytes(), options.timeoutNs(), progress)
-                    .createShards(partitions);
+                    .createShards(IsolationList.parseEntries(isolations));
             client.refreshState();
         }
     }

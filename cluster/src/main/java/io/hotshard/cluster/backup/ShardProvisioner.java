@@ -4,12 +4,14 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ReplicaSet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -41,8 +43,7 @@ final class ShardProvisioner {
         this.progress = progress;
     }
 
-    /** partitions are those that an operator had isolated. */
-    void createShards(List<String> partitions) throws IOException {
+    void createShards(IsolationList isolations) throws IOException {
         // The balancer adds shards to a cluster of constant size only until each node leads one.
         addShards(
                 false,
@@ -52,14 +53,29 @@ final class ShardProvisioner {
                                         .filter(NodeRecord::acceptsGeneralShards)
                                         .count());
         if (layout.countMissingGeneralShards(environment.fetchState()) == 0) {
+            if (!isolations.rates().isEmpty()) {
+                progress.accept("Isolating " + isolations.rates().size() + " partitions on shared shards");
+                runStep(
+                        "the shared shards",
+                        () -> isolatePartitions(
+                                isolations.rates().stream()
+                                        .map(PartitionRate::partition)
+                                        .toList(),
+                                _ -> new Command.IsolatePartitions(
+                                        isolations.rates(), isolations.nodeCallsPerSecond(), false, true)));
+            }
             // The largest shard comes first, and each gets the emptiest nodes.
-            List<String> sortedPartitions = partitions.stream()
+            List<String> sortedPartitions = isolations.partitions().stream()
                     .sorted(Comparator.comparingLong(layout::getOwnerSizeBytes).reversed())
                     .toList();
             for (String partition : sortedPartitions) {
                 addShards(true, state -> layout.lacksDedicatedShard(state, layout.getOwnerSizeBytes(partition) + 1));
                 progress.accept("Isolating " + partition);
-                runStep("the isolation of " + partition, () -> isolatePartition(partition));
+                runStep(
+                        "the isolation of " + partition,
+                        () -> isolatePartitions(
+                                List.of(partition),
+                                state -> new Command.IsolateOnNodes(partition, sortNodeIdsBySize(state))));
             }
             addShards(true, state -> layout.lacksDedicatedShard(state, 0));
         }
@@ -85,13 +101,14 @@ final class ShardProvisioner {
         });
     }
 
-    private boolean isolatePartition(String partition) throws IOException {
-        long hash = Isolation.hashPartition(partition);
+    private boolean isolatePartitions(List<String> partitions, Function<ClusterState, Command> commandFactory)
+            throws IOException {
+        List<Long> hashes = partitions.stream().map(Isolation::hashPartition).toList();
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-            Command command = new Command.IsolateOnNodes(partition, sortNodeIdsBySize(environment.fetchState()));
-            if (runCommand(command, state -> state.isPartitionPlaced(hash))
-                    .getOwner(hash)
-                    .dedicated()) {
+            ClusterState finalState = runCommand(
+                    commandFactory.apply(environment.fetchState()),
+                    state -> hashes.stream().allMatch(state::isPartitionPlaced));
+            if (hashes.stream().allMatch(hash -> finalState.getOwner(hash).dedicated())) {
                 return true;
             }
         }

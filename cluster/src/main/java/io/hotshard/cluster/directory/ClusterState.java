@@ -144,13 +144,6 @@ public final class ClusterState {
                 && (owner.outgoingMove() == null || !owner.outgoingMove().containsHash(partitionHash));
     }
 
-    public List<String> listPartitionsIsolatedByOperator() {
-        return listIsolations().stream()
-                .filter(isolation -> !isolation.automatic())
-                .map(Isolation::partition)
-                .toList();
-    }
-
     public List<SettingRecord> getSettings() {
         return settings.getValues();
     }
