@@ -127,6 +127,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The slow seconds of `churn`](measurements/tail-latency.md)
 - [HTTP, clients, loading, export and cancellation](measurements/tasks.md)
 - [One shard's highest rate](measurements/throughput.md)
+- [The tour day](measurements/tour-day.md)
 
 ## Bugs
 
@@ -335,6 +336,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
 - [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
+- [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)

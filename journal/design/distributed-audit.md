@@ -35,6 +35,15 @@ Every case of `AuditTest` runs with 1, 2, 3 and 32 auditors, which must find the
 each fan have different auditors. The cases include a lost order, a seat sold twice whose orders are both refunded, and a wallet that is
 charged twice. `BenchCommandTest` runs three generators against a cluster, and takes one cent from a wallet behind them.
 
+Three nodes also ran a ticketing jar that was patched to misbehave for one of 2,000 fans. Three generator processes sent about 32,000 calls.
+
+| Patch | Finding |
+|---|---|
+| None | Passed |
+| The fan's refunds delete the order's row | `LOST_ORDER`, 13 times |
+| The fan's purchases leave their seats free, and its refunds skip them, so the final tables are right | `SEAT_TAKEN_TWICE`, once |
+| The fan's purchases charge twice | `WRONG_BALANCE`, once |
+
 ## Cost
 
 A synthetic history had the rates of three minutes of `tour` (180 million calls; three quarters of the attempts paid and refunded; no
@@ -44,3 +53,7 @@ background), and was routed for 32 generators. One auditor ran at a time on four
 |---|---|---|---|
 | Of the hottest event | 37.8 million | 81 s, or 2.1 us per call | 6.1 GiB, or 174 bytes per call |
 | Of small events and of fans | 9.3 million | 19 s, or 2.0 us per call | 1.5 GiB |
+
+The hottest event's auditor sets the duration. Its 15 million orders are one partition, whose pages are exported one after another, and
+that was not measured at this size. On real machines, six generators with two cores audited 90 s at 80,000 attempts/s in 14.2 s, exports
+included. The hottest event of the tour day has 16 times as many calls, which suggests two to four minutes.

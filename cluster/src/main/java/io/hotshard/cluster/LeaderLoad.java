@@ -33,6 +33,15 @@ final class LeaderLoad {
         return getCompetingCallsPerSecond() > callsPerSecond;
     }
 
+    /** Returns whether this leader may now leave for a node with less load. On a lightly loaded thread it always may. */
+    boolean canDepart(long nowNs) {
+        return getCompetingCallsPerSecond() == 0 || thread.allowsDeparture(nowNs);
+    }
+
+    void recordDeparture(long nowNs) {
+        thread.recordDeparture(nowNs);
+    }
+
     /** Returns whether this leader has lately had many calls, even if it has just paused. */
     boolean isBusy() {
         return callsPerSecond >= MIN_COMPETING_CALLS_PER_SECOND;
@@ -85,6 +94,8 @@ final class LeaderLoad {
 
     private void setRate(long newCallsPerSecond) {
         thread.addCallsPerSecond(newCallsPerSecond - callsPerSecond);
+        thread.addHeavyLeaders(
+                Boolean.compare(newCallsPerSecond >= HEAVY_CALLS_PER_SECOND, callsPerSecond >= HEAVY_CALLS_PER_SECOND));
         callsPerSecond = newCallsPerSecond;
         contended = getCompetingCallsPerSecond() > 0;
     }

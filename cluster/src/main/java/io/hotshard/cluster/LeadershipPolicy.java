@@ -165,10 +165,18 @@ final class LeadershipPolicy {
         if (!isPreferred && nowNs < reorderDeadlineNs && !speeds.isFollowerSlow(preferredNodeId)) {
             replica.transferLeadership(preferredNodeId);
         } else if (!isPreferred && quiet && speeds.canReturnLeadership(preferredNodeId)) {
-            replica.transferLeadership(preferredNodeId, competingLoad);
+            departForNode(preferredNodeId, competingLoad, nowNs);
         }
         if (load.hasBusierLeader()) {
-            speeds.listAdequateNodeIds().forEach(nodeId -> replica.transferLeadership(nodeId, competingLoad / 2));
+            speeds.listAdequateNodeIds().forEach(nodeId -> departForNode(nodeId, competingLoad / 2, nowNs));
+        }
+    }
+
+    private void departForNode(int nodeId, long maxLoad, long nowNs) {
+        if (load.canDepart(nowNs)
+                && replica.transferLeadership(nodeId, maxLoad)
+                && load.getCompetingCallsPerSecond() > 0) {
+            load.recordDeparture(nowNs);
         }
     }
 
