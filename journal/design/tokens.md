@@ -11,6 +11,7 @@
 
 `FrameFilter` exists only on a connection whose token is limited. The tokens of `init` pay one test for null per frame. A limited token pays a second pass over
 its frames' headers, on the socket's loop. An HTTP request pays one SHA-256 hash.
+In a loop over one frame of 64 calls, the filter took 10 to 15 ns of thread CPU time per call, and the hash 130 to 300 ns (five rounds, on a busy machine). No whole cluster was timed with and without it.
 
 Removing a denied call from its frame would break the stream's credit and position runs. So the filter overwrites its function ID with a reserved one, and
 the shard answers it in the branch for unknown functions. It also denies a function that its node does not know, since that can be a later version's write.
@@ -32,6 +33,11 @@ of `recover` showed that a young cluster with a dead node has neither, so an int
 Nodes used the two tokens of `init` among themselves. They now derive two others from the node secret and those tokens, so the node secret alone still opens no route.
 
 **Limit.** A node that is restored from a copy, or whose cached state is damaged, accepts its older tokens until it reaches a peer.
+
+## Under load
+
+Three local processes served six HTTP callers, on four cores of a busy machine. The last successful call of a revoked token began 0.01 to 0.11 s after a node had received the
+request (three runs). A rotation, followed by three changes of `electionTimeoutMs`, failed none of 12,683 and 12,027 calls.
 
 ## Tests
 

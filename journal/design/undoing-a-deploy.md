@@ -26,6 +26,9 @@ looked up, so retries get their results. An unpaused call pays one test of an em
 `FUNCTION_PAUSED` is a new code. `OVERLOADED` or `UNAVAILABLE` would make 80,000 calls a second retry until their timeouts, and `FUNCTION_FAILED`
 would be stored, and use up the request ID.
 
+With three local processes and six HTTP callers, the last successful call began 0.04 to 0.21 s after a node had received the pause. From the command's start it was 1.3 to 1.8 s
+(six runs, on four cores of a busy machine), because the command first starts a JVM and surveys the nodes: `token list` took 1.5 to 1.7 s there.
+
 ## Nested records
 
 The encoding has no tags or lengths, and rows, results, scheduled calls and fingerprints of released clusters use it.

@@ -16,4 +16,4 @@ Two or three of three shards then needed `recover`.
 
 A cold start needs all nodes to run at once, as before: a lone node cannot tell it from a partition during a rolling update.
 
-**Tests.** `ReadinessTest`, `RejoinMonitorTest`.
+**Tests.** `ReadinessTest`, `RejoinMonitorTest`. In the original scenario, with 30 MB behind a link of 16 Mbit/s, the node was ready only with four verified replicas, and the cluster stayed healthy.
