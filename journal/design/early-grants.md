@@ -58,6 +58,15 @@ only if they gained over 15% in the paid p99 or in capacity on real servers. The
 With the [loan cycle](loan-cycle.md), a grant must only be back before the next cycle, and a commit usually fits into that time. Capacity was not compared there.
 In the simulator, three hot shards on shared relays had 44/83 with early grants and 52/94 without.
 
+One 32-core machine shows no gain in the p99 either (d587917f, 8 nodes, 25 s of warm-up, alternating, all audited):
+
+| Paid p50/p99 | On | Off |
+|---|---|---|
+| `churn` for 8 s | 12.2/128; 7.7/24.7; 12.0/29.4 | 12.7/32.8; 9.7/26.8; 9.5/27.7 |
+| `sales` at 300,000/s for 4 s | 18.3/127; 6.3/18.8; 7.9/35.8 | 8.8/25.5; 9.6/53.3; 8.1/22.5 |
+
+The first and third runs with them, and the first without, lost 4 to 8 s of CPU time to the host. In the one quiet pair, they gained 2 ms of `churn`'s median and of its p99.
+
 The mechanism stays behind `hotBorrowerRowsPerSecond`. Released data can hold open epochs, so the fences and the copies, which are most of it, are needed to open that data.
 
 ## Commits for loans alone

@@ -43,3 +43,6 @@ Three alternating runs on an idle machine, with 500,000 fans and 8 shards, again
 ## What remains
 The profile is flat. Loans are about 35% of a full order: requesting 9, opening the grants 7, returning 7, receiving 5 and prefetching 4.
 The owners spend over a third of their time on cache misses in the row store.
+
+At 51702d74, one run each on a busy machine gave the leader 2,650 ns for a full order and 780 for a wallet-only one, and the owners 4,930 and 440. No method
+had more than 2% of the leader's samples by itself. A peak of 55% of the wallet-only order's therefore needs fewer steps per borrowed row, and not a faster step.

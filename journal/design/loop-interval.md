@@ -32,7 +32,15 @@ compiler. One build switched among the variants every 4 s, three times each, and
 The seconds' p99 was about 7 ms without a limit, 20 with 2 ms, and 20 to 35 with the long batches. Those add little to the loop interval, so they were not kept.
 With 2 ms on all three nodes, `churn` at 4,000 attempts/s went from a paid p50/p99 of 7/26 ms to 29/44, and the background from 4/17 to 15/38.
 Loading 600 MB took 12.9 s for 12.3, and the gap after a crash was 86 ms for 79 (one audited run each). So the default is 1 ms, which has three quarters of the gain.
-Real servers have slower commits than these nodes, and so should gain less.
+
+**Real two-core servers gained far less.** Under `churn`, with one shard each, one run per setting and another hot leader in each:
+
+| Loop interval | Busy cores | Packets/s | Background p50/p99 | Paid p50/p99 |
+|---|---|---|---|---|
+| None | 0.73 | 4,120 | 17/79 | 53/109 |
+| 1 ms | 0.69 | 3,900 | 17/71 | 46/117 |
+
+Their commits are slow anyway, and about half of their CPU time is the network's, outside the process. A run with 2 ms was cut off.
 
 ## Earlier attempts
 
