@@ -4,7 +4,7 @@
 # shellcheck source=bench/tasks/common.sh
 source "$(dirname "$0")/common.sh"
 directory=$(dirname "$HOTSHARD_CLUSTER")
-# The default of warmUpMs. A node does not report the warm-up that follows a deploy.
+# Outlasts a warm-up on two cores. A node does not report the warm-up that follows a deploy.
 warm_up_seconds=60
 if [[ ${1:-} != restart && ${1:-} != deploy ]]; then
   echo "The first argument must be restart or deploy" >&2

@@ -66,6 +66,12 @@ In that local cluster, a killed leader's successor had five small traps when it 
 warm-up had never seen. That caused 23 traps in replication on the new leader, and as many on the arbiter's node. The relayed stage now leaves one node stopped until it has an
 arbiter, which takes about 4 s. With `ScaleScenario`'s CPU model, 40 shards and a stall of 300 ms before the crash, the first order came after 50 ms, and 99% of the queued ones within 325.
 
+## A deployed jar
+
+After a deploy of another schema, each new link starts with its lineage. The scratch clusters had only an initial schema, so every node discarded the code that sends, decodes and dispatches
+link messages. The first scratch cluster now has a second schema. With the shop on four nodes, its generated warm-up and 40,000 orders/s, the sale discarded 12 methods instead of 28, and the first second's paid p99
+was 21 ms instead of 27. That is one audited run each, on four shared cores. What remains is mostly in the row store, where the generated calls leave few large outbox rows.
+
 ## Wrong guesses
 
 - **Steal comes from halting, so a spinning core would avoid it.** Steal was 1% during the warm-up, at 1.9 busy cores, and 30% at 0.4 cores later. But it

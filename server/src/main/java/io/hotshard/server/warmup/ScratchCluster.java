@@ -51,12 +51,12 @@ final class ScratchCluster implements AutoCloseable {
     private static final long HOT_BORROWER_ROWS_PER_SECOND = 1_000;
 
     /** The properties of a cluster that select code paths. */
-    record Layout(int nodeCount, int shardCount, int replicaCount, long relayFramesPerSecond) {
+    record Layout(int nodeCount, int shardCount, int replicaCount, long relayFramesPerSecond, boolean hasSecondSchema) {
         /** For each shard, two nodes hold no replica and act as its relays. The warm-up's clients exceed the rate. */
-        static final Layout RELAYED = new Layout(5, 3, 3, 250);
+        static final Layout RELAYED = new Layout(5, 3, 3, 250, false);
 
         /** At this rate two nodes are a crowd, so the frames between shards are relayed too, as in a large cluster. */
-        static final Layout RELAYED_WITH_LINKS = new Layout(5, 3, 3, 200);
+        static final Layout RELAYED_WITH_LINKS = new Layout(5, 3, 3, 200, false);
 
         /** Returns the layout that relays what a cluster of this size does. */
         static Layout selectSteadyLayout(int nodeCount, int replicaCount) {
@@ -71,7 +71,12 @@ final class ScratchCluster implements AutoCloseable {
         }
 
         static Layout createReplicated(int shardCount) {
-            return new Layout(3, shardCount, 3, Integer.MAX_VALUE);
+            return new Layout(3, shardCount, 3, Integer.MAX_VALUE, false);
+        }
+
+        /** After a deploy of another schema, each new link starts with a message that announces the lineage. */
+        Layout withSecondSchema() {
+            return new Layout(nodeCount, shardCount, replicaCount, relayFramesPerSecond, true);
         }
     }
 
@@ -98,8 +103,8 @@ final class ScratchCluster implements AutoCloseable {
     ScratchCluster(Path directory, Catalog catalog, Layout layout, long loopCount, @Nullable NodeTls tls)
             throws IOException {
         this.directory = directory;
-        // The real node's catalog has a lineage, which each new link announces.
-        SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), List.of(0L));
+        List<Long> schemaDigests = layout.hasSecondSchema() ? List.of(0L, 1L) : List.of(0L);
+        SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), schemaDigests);
         this.catalog = catalog.withRelease("warm-up", lineage, List.of(catalog.getSchema()), LegacyResults.NONE);
         this.layout = layout;
         this.loopCount = loopCount;

@@ -101,7 +101,7 @@ final class WarmUp {
         var _ = stopSignal.thenCompose(
                 _ -> completion.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
         int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
-        stages.add(new Stage(Layout.createReplicated(shardCount), this::runRareBranches));
+        stages.add(new Stage(Layout.createReplicated(shardCount).withSecondSchema(), this::runRareBranches));
         Layout steadyLayout = Layout.selectSteadyLayout(
                 config.cluster().nodes().size(), config.cluster().replicaCount());
         stages.add(new Stage(steadyLayout, this::runUntilCompiled));
