@@ -103,6 +103,23 @@ where real servers with 8 relays had about 60/103 and 2,500. One seed, one secon
 I had expected the order of execution to save a cycle. It cannot: a loan, its execution and the commit take 22 ms, which is two cycles of 12 or of 16 ms. A shorter interval is the cheapest way to
 buy latency with packets. An interval of 24 ms gave a saturated leader 1% more throughput, since a stream's credit covers only 25 ms. That model has no cost per owner, so it understates the gain.
 
+## The interval on real servers
+
+One build switched variants every 4 s during 100 s of audited `churn`, with 42 owners, 8 reserved relays, 320 clients and light background calls. Cells are medians of 12 one-second windows.
+
+| Variant | Paid p99, and its range | Commit, ms | Leader's busy cores; packets/s | A relay's cores | A generator's cores |
+|---|---|---|---|---|---|
+| An interval of 16 ms | 107; 89 to 264 | 8.3 | 0.78; 2,300 | 0.46 | 0.86 |
+| Rounds of twice the median, up to 7 ms | 105; 87 to 142 | 8.4 | 0.78; 2,220 | 0.47 | 0.87 |
+| Also granted calls first, except during a commit | 99; 91 to 228 | 8.0 | 0.79; 2,250 | 0.44 | 0.84 |
+| A second flush, after the new calls | 94; 80 to 199 | 7.1 | 0.87; 4,110 | 0.57 | 0.99 |
+| **An interval of 12 ms** | 83; 73 to 128 | 6.8 | 0.78; 2,660 | 0.55 | 0.98 |
+| An interval of 8 ms | 84; 72 to 184 | 6.5 | 0.91; 3,500 | 0.73 | 1.22 |
+
+Smaller batches also commit sooner, so 12 ms gained more than the model's 18 ms. But a leader with 300 owners and 17 relays pays more for each cycle, and the many shards of a tour share their owners.
+So a shard gets 12 ms only if it has reserved relays, borrows for 768 calls per batch, and has an executor that is at most 40% busy. This one was 31% busy, and an earlier leader at about 36% used
+1.1 cores. These thresholds are estimates, and the rule itself has run only in the simulator.
+
 ## What remains
 
 - A hot shard that is not isolated also lends, and each early grant flushes its links out of phase.

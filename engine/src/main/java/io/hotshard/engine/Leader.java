@@ -180,6 +180,7 @@ final class Leader {
                 context.heap()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor, metadata.getLineage());
+        pipeline.setReservedRelays(directory.get().hasReservedRelays(shardId));
         applySuspension();
     }
 
@@ -201,6 +202,7 @@ final class Leader {
 
     void updateDirectory(Directory directory) {
         ownership.updateRoutes(directory);
+        pipeline.setReservedRelays(directory.hasReservedRelays(shardId));
     }
 
     void setOrderedMove(@Nullable ShardRange range) {
@@ -403,9 +405,9 @@ final class Leader {
     private long flushDueLinks(long nowNs) {
         if (getFlushTimeNs() <= nowNs) {
             int linkCount = links.flushLinks(nowNs);
-            cycle.recordFlush(
+            int newCallCount = cycle.recordFlush(
                     executor.getParkedCallCount(), network.isCongested(), pipeline.getBaseIntervalNs(), nowNs);
-            pipeline.setOwnerCount(cycle.isActive() ? linkCount : 0);
+            pipeline.recordFlush(cycle.isActive() ? linkCount : 0, newCallCount);
         }
         return getFlushTimeNs();
     }

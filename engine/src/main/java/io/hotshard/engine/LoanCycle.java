@@ -29,11 +29,14 @@ final class LoanCycle {
         return flushTimeNs;
     }
 
-    void recordFlush(int parkedCallCount, boolean isCongested, long batchIntervalNs, long nowNs) {
-        isActive = isCongested || parkedCallCount - earlierCallCount >= MIN_CALL_COUNT;
+    /** Returns about how many calls have been parked since the previous flush. */
+    int recordFlush(int parkedCallCount, boolean isCongested, long batchIntervalNs, long nowNs) {
+        int newCallCount = parkedCallCount - earlierCallCount;
+        isActive = isCongested || newCallCount >= MIN_CALL_COUNT;
         earlierCallCount = parkedCallCount;
         flushTimeNs = nowNs + MAX_INTERVAL_COUNT * batchIntervalNs;
         hasResumeBacklog = true;
+        return newCallCount;
     }
 
     void recordCommit(long nowNs) {

@@ -15,6 +15,15 @@ final class BatchPacer {
 
     private static final long MAX_MANY_OWNER_INTERVAL_NS = 16_000_000;
 
+    /** On real servers, 16 ms cost a sale 24 ms of its p99, and 8 ms gained nothing more. */
+    private static final long MAX_SALE_INTERVAL_NS = 12_000_000;
+
+    /** Only shards that borrow for this many calls per batch get that interval, since all shards' packets reach the owners. */
+    private static final int MIN_SALE_CALL_COUNT = 768;
+
+    /** A two-core machine begins to stall when its executor is this busy. The interval of a busier one grows to its maximum. */
+    private static final int MAX_SALE_EXECUTION_PERCENT = 40;
+
     /** Each batch of a congested node costs packets for all clients and neighbors. See journal/design/congested-nodes.md. */
     private static final long MAX_CONGESTED_INTERVAL_NS = 24_000_000;
 
@@ -35,11 +44,16 @@ final class BatchPacer {
     private long baseIntervalNs;
     private long executionNs;
     private long meanExecutionNs;
+    /** Unlike meanExecutionNs, it has no upper bound. */
+    private long meanFullExecutionNs;
+
+    private int meanBorrowingCallCount;
     private long closeTimeNs;
     private long earlyCloseTimeNs;
     private long idleCloseTimeNs;
     private boolean shortened;
     private boolean hasManyOwners;
+    private boolean hasReservedRelays;
     private boolean isCongested;
 
     BatchPacer(LongSupplier commitLatencyNs, long minIntervalNs) {
@@ -64,7 +78,12 @@ final class BatchPacer {
         isCongested = value;
     }
 
-    void setOwnerCount(int ownerCount) {
+    void setReservedRelays(boolean value) {
+        hasReservedRelays = value;
+    }
+
+    void recordFlush(int ownerCount, int callCount) {
+        meanBorrowingCallCount += (callCount - meanBorrowingCallCount) / MEAN_WEIGHT;
         hasManyOwners = ownerCount >= MANY_OWNER_COUNT;
         fullBatchBytes = hasManyOwners ? MANY_OWNER_FULL_BATCH_BYTES : FULL_BATCH_BYTES;
     }
@@ -88,6 +107,7 @@ final class BatchPacer {
         long commitIntervalNs = computeCommitIntervalNs(commitLatencyNs.getAsLong());
         // The packets of a batch must fit in the time that execution leaves to the thread.
         meanExecutionNs += (Math.min(executionNs, MAX_EXECUTION_NS) - meanExecutionNs) / MEAN_WEIGHT;
+        meanFullExecutionNs += (executionNs - meanFullExecutionNs) / MEAN_WEIGHT;
         executionNs = 0;
         baseIntervalNs = Math.max(minIntervalNs + meanExecutionNs, commitIntervalNs);
         idleCloseTimeNs = nowNs + minIntervalNs;
@@ -102,7 +122,15 @@ final class BatchPacer {
             return Math.min(latencyNs * 5, MAX_CONGESTED_INTERVAL_NS);
         }
         return hasManyOwners
-                ? Math.min(latencyNs * 5 / 2, MAX_MANY_OWNER_INTERVAL_NS)
+                ? Math.min(latencyNs * 5 / 2, computeMaxManyOwnerIntervalNs())
                 : Math.min(latencyNs * 3 / 2, MAX_COMMIT_INTERVAL_NS);
+    }
+
+    private long computeMaxManyOwnerIntervalNs() {
+        if (!hasReservedRelays || meanBorrowingCallCount < MIN_SALE_CALL_COUNT) {
+            return MAX_MANY_OWNER_INTERVAL_NS;
+        }
+        long intervalNs = meanFullExecutionNs * 100 / MAX_SALE_EXECUTION_PERCENT;
+        return Math.clamp(intervalNs, MAX_SALE_INTERVAL_NS, MAX_MANY_OWNER_INTERVAL_NS);
     }
 }

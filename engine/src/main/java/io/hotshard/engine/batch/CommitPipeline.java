@@ -125,9 +125,14 @@ public final class CommitPipeline {
         return pacer.getBaseIntervalNs();
     }
 
-    /** Sets the number of shards to which each commit sends a frame. */
-    public void setOwnerCount(int ownerCount) {
-        pacer.setOwnerCount(ownerCount);
+    /** Reports that a commit has sent a frame to each of ownerCount shards, with the acquires of callCount calls. */
+    public void recordFlush(int ownerCount, int callCount) {
+        pacer.recordFlush(ownerCount, callCount);
+    }
+
+    /** See {@link io.hotshard.protocol.Directory#hasReservedRelays}. */
+    public void setReservedRelays(boolean hasReservedRelays) {
+        pacer.setReservedRelays(hasReservedRelays);
     }
 
     /** See {@link io.hotshard.protocol.PeerNetwork#isCongested}. */

@@ -50,7 +50,7 @@ final class BatchPacerTest {
     @Test
     void lengthensIntervalForManyOwnersAndDoesNotShortenIt() {
         BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
-        pacer.setOwnerCount(300);
+        pacer.recordFlush(300, 0);
         pacer.startInterval(0);
         pacer.shortenInterval();
         assertEquals(5_000_000, pacer.getCloseTimeNs());
@@ -60,9 +60,24 @@ final class BatchPacerTest {
     void allowsLargerBatchesOnlyWithManyOwners() {
         BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
         int defaultBytes = pacer.fullBatchBytes;
-        pacer.setOwnerCount(300);
+        pacer.recordFlush(300, 0);
         assertEquals(2 * defaultBytes, pacer.fullBatchBytes);
-        pacer.setOwnerCount(8);
+        pacer.recordFlush(8, 0);
         assertEquals(defaultBytes, pacer.fullBatchBytes);
+    }
+
+    @ParameterizedTest(name = "hasReservedRelays={0} callsPerMs={1} executionPercent={2}")
+    @CsvSource({"true, 114, 30, 12", "true, 114, 50, 16", "true, 20, 10, 16", "false, 114, 30, 16"})
+    void shortensIntervalOfLargeSaleWhileItsLeaderHasSpareTime(
+            boolean hasReservedRelays, int callsPerMs, int executionPercent, int expectedIntervalMs) {
+        BatchPacer pacer = new BatchPacer(() -> 8_000_000, MIN_INTERVAL_NS);
+        pacer.setReservedRelays(hasReservedRelays);
+        for (int count = 0; count < 500; count++) {
+            long intervalNs = pacer.getBaseIntervalNs();
+            pacer.recordExecution(intervalNs * executionPercent / 100);
+            pacer.recordFlush(300, (int) (intervalNs * callsPerMs / 1_000_000));
+            pacer.startInterval(0);
+        }
+        assertEquals(expectedIntervalMs * 1_000_000L, pacer.getBaseIntervalNs());
     }
 }
