@@ -94,6 +94,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ## Measurements
 
+- [The archive's lag, restore rate and faults](measurements/archive.md)
 - [The load generator and the audit](measurements/benchmark.md)
 - [The change feed under faults on real processes](measurements/change-feed-faults.md)
 - [An independent check of the fixes to deploys and witnesses](measurements/check-of-deploy-and-witness-fixes.md)
