@@ -53,7 +53,7 @@ final class MergedReads {
 
     void addRead(FunctionCall<?> call) {
         SeenPositions positions = call.getPositions().isShared() ? call.getPositions() : SeenPositions.NONE;
-        merger.addRead(call.call.createReadKey(positions), call, call.isPoll, call.deadlineNs);
+        merger.addRead(call.call.createReadKey(positions), call, call.isPoll, call.deadlineNs, call.submittedNs);
     }
 
     /** Starts the held groups that are due, and fails the refused ones. */

@@ -374,7 +374,7 @@ final class ShardRoute {
         call.retryTimeNs = nowNs + ATTEMPT_TIMEOUT_NS;
         call.lastSentNs = nowNs;
         if (call.carriedGroup != null) {
-            call.carriedGroup.markSent();
+            call.carriedGroup.markSent(nowNs);
         }
         leader.getCalls().addCall(call);
     }

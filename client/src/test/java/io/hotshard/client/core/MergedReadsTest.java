@@ -136,6 +136,26 @@ class MergedReadsTest {
     }
 
     @Test
+    void sendsNextGroupWhileReplyIsOverdueAndStillExpiresItsReads() {
+        cluster.leaderScript = attempt -> null;
+        Completion shortRead = submitCall(READ, 1_000);
+        Completion longRead = submitRead();
+        cluster.advanceMs(5);
+        Completion waitingRead = submitRead();
+        cluster.advanceMs(600);
+        Completion lateRead = submitRead();
+        cluster.advanceMs(5);
+        answerAttempt(1, "new");
+        cluster.advanceMs(500);
+        answerAttempt(0, "old");
+
+        assertEquals(ErrorCode.TIMEOUT, shortRead.error.getErrorCode());
+        assertEquals(
+                List.of("old", "new", "new"),
+                Stream.of(longRead, waitingRead, lateRead).map(read -> read.result.text()).toList());
+    }
+
+    @Test
     void givesErrorOnlyToItsGroup() {
         cluster.leaderScript = attempt -> null;
         List<Completion> failedReads = List.of(submitRead(), submitRead());

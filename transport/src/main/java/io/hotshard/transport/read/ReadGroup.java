@@ -14,6 +14,8 @@ public final class ReadGroup<M> {
     private boolean wasSent;
     private @Nullable LongConsumer deadlineListener;
 
+    long firstSentNs;
+
     /** The reads of the key that arrived after this group was sent. */
     @Nullable
     ReadGroup<M> successor;
@@ -62,7 +64,8 @@ public final class ReadGroup<M> {
     }
 
     /** Must precede the group's first attempt. A retry does not undo it, since the earlier attempt can still be answered. */
-    public void markSent() {
+    public void markSent(long nowNs) {
+        firstSentNs = wasSent ? firstSentNs : nowNs;
         wasSent = true;
     }
 

@@ -79,7 +79,7 @@ final class RelayedReads {
     }
 
     /** Takes the current call of calls, which is read-only. Returns false if it must be forwarded alone, for lack of memory. */
-    boolean tryAddRead(StreamConnection client, CallFrame calls, Priority priority, long deadlineNs) {
+    boolean tryAddRead(StreamConnection client, CallFrame calls, Priority priority, long deadlineNs, long nowNs) {
         if (usedBytes + calls.getArgumentLength() >= maxBytes) {
             if (budget.hasHeldGroups()) {
                 receiver.addReply(client, calls.getCallId(), BUDGET_EXCEEDED, 0, BUDGET_EXCEEDED.length);
@@ -96,7 +96,7 @@ final class RelayedReads {
                 priority,
                 position.isInSameTerm(currentTerm.position()) ? currentTerm : new History(position, false));
         usedBytes += MEMBER_BYTES;
-        merger.addRead(key, new Member(client, calls.getCallId()), calls.isPoll(), deadlineNs);
+        merger.addRead(key, new Member(client, calls.getCallId()), calls.isPoll(), deadlineNs, nowNs);
         return true;
     }
 
@@ -140,7 +140,7 @@ final class RelayedReads {
             answerGroup(group, TIMED_OUT, 0, TIMED_OUT.length);
         }
         if (group != null) {
-            group.markSent();
+            group.markSent(nowNs);
         }
         return group;
     }

@@ -119,6 +119,22 @@ final class RelayedReadsTest {
     }
 
     @Test
+    void forwardsNextGroupWhileReplyIsLostOrSlow() {
+        Client first = new Client().sendCall(READ, 1);
+        Attempt slowAttempt = takeOnlyAttempt();
+        // The leader keeps answering other calls.
+        for (int elapsedMs = 0; elapsedMs < 600; elapsedMs += 2) {
+            learnTerm();
+        }
+        Client second = new Client().sendCall(READ, 1);
+        sendResult(takeOnlyAttempt(), 12);
+        sendResult(slowAttempt, 11);
+
+        assertEquals(List.of("11 bytes"), first.replies);
+        assertEquals(List.of("12 bytes"), second.replies);
+    }
+
+    @Test
     void pollsAllKeysWithinItsShareOfBudget() {
         int keyCount = 200;
         Client client = new Client();
