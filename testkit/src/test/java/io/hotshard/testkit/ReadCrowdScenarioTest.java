@@ -79,6 +79,19 @@ final class ReadCrowdScenarioTest {
         assertTrue(manyReaderCount < 1.5 * fewReaderCount, manyReaderCount + " executions after " + fewReaderCount);
     }
 
+    @Test
+    void returnsNoStaleCountThroughRelayWhoseRepliesAreDelayed() {
+        int relayNodeId = cluster.getDirectory().getRelayNodeIds(0).getFirst();
+        SlowNetwork slowLinks = new SlowNetwork(cluster, 20, 1_000);
+        cluster.getNetwork()
+                .setFrameFilter((senderNodeId, receiverNodeId, frame) ->
+                        receiverNodeId != relayNodeId || slowLinks.admitFrame(senderNodeId, receiverNodeId, frame));
+        startReaders(48);
+        cluster.runFor(1_000);
+
+        assertTrue(shard.findLeader().getNode().getRelay().getRelayNodeIds().contains(relayNodeId));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsReadsAndWatchesCurrentAcrossLeaderFailure(boolean pauses) {
@@ -97,7 +110,8 @@ final class ReadCrowdScenarioTest {
 
     @Test
     void executesNoMoreReadsWhileAllWatchersReconnect() {
-        List<SimulatedClient> clients = Stream.generate(this::createClient).limit(10).toList();
+        List<SimulatedClient> clients =
+                Stream.generate(this::createClient).limit(10).toList();
         List<Watch> watches = new ArrayList<>();
         repeatAction(100, () -> {
             watches.subList(0, Math.max(0, watches.size() - 50_000)).forEach(Watch::close);
@@ -158,7 +172,8 @@ final class ReadCrowdScenarioTest {
         return new CallCallback<>() {
             @Override
             public void handleResult(Result<Count> result) {
-                maxAcknowledgedCount = Math.max(maxAcknowledgedCount, result.getValue().value());
+                maxAcknowledgedCount =
+                        Math.max(maxAcknowledgedCount, result.getValue().value());
                 listener.accept(result.getValue());
             }
 

@@ -152,7 +152,9 @@ class MergedReadsTest {
         assertEquals(ErrorCode.TIMEOUT, shortRead.error.getErrorCode());
         assertEquals(
                 List.of("old", "new", "new"),
-                Stream.of(longRead, waitingRead, lateRead).map(read -> read.result.text()).toList());
+                Stream.of(longRead, waitingRead, lateRead)
+                        .map(read -> read.result.text())
+                        .toList());
     }
 
     @Test

@@ -1,9 +1,9 @@
 package io.hotshard.transport.read;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**

@@ -113,7 +113,8 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     public boolean startCall(StreamConnection client, CallFrame calls, long arrivalNs) {
         if (calls.getRequestIdHigh() == 0
                 && isReadOnly.test(calls.getFunctionId())
-                && reads.tryAddRead(client, calls, framePriority, arrivalNs + calls.getTimeoutMs() * 1_000_000L, frameTimeNs)) {
+                && reads.tryAddRead(
+                        client, calls, framePriority, arrivalNs + calls.getTimeoutMs() * 1_000_000L, frameTimeNs)) {
             return true;
         }
         frameCallCount++;
