@@ -134,7 +134,7 @@ final class ReadCrowdScenarioTest {
         purchaseCount = 0;
         readCount = 0;
         cluster.runFor(1_000);
-        assertEquals(PURCHASES_PER_SECOND, purchaseCount, PURCHASES_PER_SECOND / 50.0);
+        assertEquals(PURCHASES_PER_SECOND, (double) purchaseCount, PURCHASES_PER_SECOND / 50.0);
         return executionCount - purchaseCount;
     }
 

@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Callers with positions of their own, such as those of an HTTP front end, share a carrier that has none. A leader accepts
  * every position of its own term, so its reply serves a caller whose position is in that term. Any other is then sent alone.
  */
-final class MergedReads {
+final class MergedReads implements ReadBudget.Sender<FunctionCall<?>> {
     /** The operations of {@link ClientCore}. */
     interface Host {
         /** Returns the budget of the shard that serves partitionHash, or null without a directory. */
@@ -42,7 +41,6 @@ final class MergedReads {
     private final Host host;
     private final Clock clock;
     private final ReadMerger<FunctionCall<?>> merger = new ReadMerger<>(this::offerGroup);
-    private final Consumer<ReadGroup<FunctionCall<?>>> groupSender = this::sendGroup;
     private final Set<ReadBudget<FunctionCall<?>>> holdingBudgets = new LinkedHashSet<>();
     private final Queue<ReadGroup<FunctionCall<?>>> refusedGroups = new ArrayDeque<>();
 
@@ -68,7 +66,7 @@ final class MergedReads {
             }
         }
         if (!holdingBudgets.isEmpty()) {
-            holdingBudgets.forEach(budget -> budget.releaseGroups(nowNs, groupSender));
+            holdingBudgets.forEach(budget -> budget.releaseGroups(nowNs, this));
             holdingBudgets.removeIf(budget -> !budget.hasHeldGroups());
         }
     }
@@ -95,17 +93,24 @@ final class MergedReads {
         return calls;
     }
 
-    private void sendGroup(ReadGroup<FunctionCall<?>> group) {
+    @Override
+    public void refuseGroup(ReadGroup<FunctionCall<?>> group) {
+        refusedGroups.add(group);
+    }
+
+    @Override
+    public void sendGroup(ReadGroup<FunctionCall<?>> group) {
         new Carrier(group).startCall();
     }
 
     private void offerGroup(ReadGroup<FunctionCall<?>> group) {
         ReadBudget<FunctionCall<?>> budget = host.findBudget(group.getKey().partitionHash());
         if (budget == null) {
-            groupSender.accept(group);
-        } else if (!budget.offerGroup(group, clock.getMonotonicNs(), groupSender)) {
-            refusedGroups.add(group);
-        } else if (budget.hasHeldGroups()) {
+            sendGroup(group);
+            return;
+        }
+        budget.offerGroup(group, clock.getMonotonicNs(), this);
+        if (budget.hasHeldGroups()) {
             holdingBudgets.add(budget);
         }
     }

@@ -7,9 +7,8 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReadLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +49,14 @@ public final class ReadBudget<M> {
 
     private static final int AVERAGED_REPLY_COUNT = 8;
 
+    /** Neither method may call the budget. */
+    public interface Sender<M> {
+        void sendGroup(ReadGroup<M> group);
+
+        /** The group would wait too long, so its members must get {@link #REFUSAL}. */
+        void refuseGroup(ReadGroup<M> group);
+    }
+
     private enum Kind {
         POLL,
         REPEATED,
@@ -59,7 +66,7 @@ public final class ReadBudget<M> {
     final class Lane {
         private final int functionId;
         private final Kind kind;
-        private final Queue<ReadGroup<M>> heldGroups = new ArrayDeque<>(0);
+        private final Deque<ReadGroup<M>> heldGroups = new ArrayDeque<>(0);
         private int meanReplyBytes;
         /** Each group advances it by its cost, and none is released while it is in the future. */
         private long nextReleaseNs = Long.MIN_VALUE;
@@ -92,32 +99,31 @@ public final class ReadBudget<M> {
         this.relayCount = relayCount;
     }
 
-    /** Passes group to sender, after any due ones, or holds it for {@link #releaseGroups}. Returns false if it would wait too long. */
-    public boolean offerGroup(ReadGroup<M> group, long nowNs, Consumer<ReadGroup<M>> sender) {
+    /** Sends group, refuses it, or holds it for {@link #releaseGroups}. It can also release or refuse other groups. */
+    public void offerGroup(ReadGroup<M> group, long nowNs, Sender<M> sender) {
         Lane lane = ensureLane(group);
         group.lane = lane;
-        long costNs = computeCostNs(lane);
         // A sender can offer many groups between two polls, and must not hold them while their budget is unused.
-        releaseLane(lane, costNs, nowNs, sender);
-        if (lane.heldGroups.isEmpty()) {
-            if (tryChargeLane(lane, costNs, nowNs)) {
-                sender.accept(group);
-                return true;
+        releaseLane(lane, nowNs, sender);
+        long costNs = computeCostNs(lane);
+        int heldCount = lane.heldGroups.size();
+        if (heldCount == 0 && tryChargeLane(lane, costNs, nowNs)) {
+            sender.sendGroup(group);
+        } else if (heldCount >= MAX_HELD_GROUPS_PER_LANE
+                || heldCount * costNs > Math.min(MAX_WAIT_NS, Math.max(0, group.getDeadlineNs() - nowNs) / 2)) {
+            sender.refuseGroup(group);
+        } else {
+            lane.heldGroups.add(group);
+            if (heldCount == 0) {
+                holdingLanes.add(lane);
             }
-            holdingLanes.add(lane);
-        } else if (lane.heldGroups.size() >= MAX_HELD_GROUPS_PER_LANE
-                || lane.heldGroups.size() * costNs > Math.min(MAX_WAIT_NS, (group.getDeadlineNs() - nowNs) / 2)) {
-            return false;
         }
-        lane.heldGroups.add(group);
-        return true;
     }
 
-    /** Passes the groups that are due to sender, which must not call this budget. */
-    public void releaseGroups(long nowNs, Consumer<ReadGroup<M>> sender) {
+    /** Sends the held groups that are due. */
+    public void releaseGroups(long nowNs, Sender<M> sender) {
         for (int index = holdingLanes.size() - 1; index >= 0; index--) {
-            Lane lane = holdingLanes.get(index);
-            releaseLane(lane, computeCostNs(lane), nowNs, sender);
+            releaseLane(holdingLanes.get(index), nowNs, sender);
         }
     }
 
@@ -141,12 +147,20 @@ public final class ReadBudget<M> {
         return byteCount;
     }
 
-    private void releaseLane(Lane lane, long costNs, long nowNs, Consumer<ReadGroup<M>> sender) {
+    private void releaseLane(Lane lane, long nowNs, Sender<M> sender) {
+        if (lane.heldGroups.isEmpty()) {
+            return;
+        }
+        long costNs = computeCostNs(lane);
         while (!lane.heldGroups.isEmpty() && tryChargeLane(lane, costNs, nowNs)) {
-            sender.accept(lane.heldGroups.remove());
-            if (lane.heldGroups.isEmpty()) {
-                holdingLanes.remove(lane);
-            }
+            sender.sendGroup(lane.heldGroups.removeFirst());
+        }
+        // The budget can have shrunk since these groups were admitted.
+        while ((lane.heldGroups.size() - 1) * costNs > MAX_WAIT_NS) {
+            sender.refuseGroup(lane.heldGroups.removeLast());
+        }
+        if (lane.heldGroups.isEmpty()) {
+            holdingLanes.remove(lane);
         }
     }
 

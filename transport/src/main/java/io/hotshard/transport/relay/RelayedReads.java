@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader accepts every position of its own term. So the callers that have seen the leader's last known term share a call
  * that carries only that term, and a reply from another term makes them retry. Any other position is part of the key.
  */
-final class RelayedReads {
+final class RelayedReads implements ReadBudget.Sender<RelayedReads.Member> {
     // Estimates of the heap, besides the arguments.
     private static final int MEMBER_BYTES = 32;
     private static final int GROUP_BYTES = 256;
@@ -50,7 +49,6 @@ final class RelayedReads {
     private final ReadMerger<Member> merger = new ReadMerger<>(this::offerGroup);
     private final List<Queue<ReadGroup<Member>>> readyGroupsByPriority =
             List.of(new ArrayDeque<>(), new ArrayDeque<>());
-    private final Consumer<ReadGroup<Member>> groupSender = this::addReadyGroup;
     /** The groups that the budget has yet to be offered. */
     private final Queue<ReadGroup<Member>> startedGroups = new ArrayDeque<>();
 
@@ -107,12 +105,20 @@ final class RelayedReads {
 
     /** Makes the groups ready that the budget permits. */
     void applyBudget(long nowNs) {
-        budget.releaseGroups(nowNs, groupSender);
+        budget.releaseGroups(nowNs, this);
         for (ReadGroup<Member> group; (group = startedGroups.poll()) != null; ) {
-            if (!budget.offerGroup(group, nowNs, groupSender)) {
-                answerGroup(group, BUDGET_EXCEEDED, 0, BUDGET_EXCEEDED.length);
-            }
+            budget.offerGroup(group, nowNs, this);
         }
+    }
+
+    @Override
+    public void sendGroup(ReadGroup<Member> group) {
+        getReadyGroups(group.getKey().priority()).add(group);
+    }
+
+    @Override
+    public void refuseGroup(ReadGroup<Member> group) {
+        answerGroup(group, BUDGET_EXCEEDED, 0, BUDGET_EXCEEDED.length);
     }
 
     /** Returns when to call {@link #applyBudget}, or Long.MAX_VALUE. */
@@ -184,10 +190,6 @@ final class RelayedReads {
                 receiver.prioritizeAnswer(member.client());
             }
         }
-    }
-
-    private void addReadyGroup(ReadGroup<Member> group) {
-        getReadyGroups(group.getKey().priority()).add(group);
     }
 
     private void offerGroup(ReadGroup<Member> group) {

@@ -10,13 +10,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The budget of a client that sends directly to a leader. */
-final class ReadBudgetTest {
+final class ReadBudgetTest implements ReadBudget.Sender<String> {
     private static final long SECOND_NS = 1_000_000_000;
 
     private final List<ReadGroup<String>> sentGroups = new ArrayList<>();
     private ReadLimits limits = ReadLimits.NONE;
     private final ReadBudget<String> budget = new ReadBudget<>(() -> limits, 0);
     private long nowNs = SECOND_NS;
+    private int refusalCount;
 
     @Test
     void growsBudgetOfLargeReadsAsWritesFall() {
@@ -55,6 +56,32 @@ final class ReadBudgetTest {
         assertTrue(secondCount > 0.48 * sentGroups.size(), "secondCount=" + secondCount);
     }
 
+    @Test
+    void refusesHeldGroupsThatSmallerBudgetWouldDelayForOverASecond() {
+        limits = new ReadLimits(1_000, 0, 2_000);
+        for (int index = 0; index < 2_000; index++) {
+            offerGroup(1);
+        }
+        assertEquals(0, refusalCount);
+
+        limits = new ReadLimits(1_000, 0, 500);
+        for (int elapsedMs = 0; elapsedMs < 1_010; elapsedMs++, nowNs += SECOND_NS / 1_000) {
+            budget.releaseGroups(nowNs, this);
+        }
+        assertEquals(2_000, sentGroups.size() + refusalCount);
+        assertEquals(200 + 500, sentGroups.size(), 3);
+    }
+
+    @Override
+    public void sendGroup(ReadGroup<String> group) {
+        sentGroups.add(group);
+    }
+
+    @Override
+    public void refuseGroup(ReadGroup<String> group) {
+        refusalCount++;
+    }
+
     /** Offers offeredCount groups evenly over one second. */
     private int countSentGroups(int offeredCount) {
         sentGroups.clear();
@@ -68,6 +95,6 @@ final class ReadBudgetTest {
         ReadGroup<String> group =
                 new ReadGroup<>(new ReadKey(functionId, 0, new byte[0], 0, Priority.NORMAL, ""), false);
         group.addMember("caller", nowNs + 10 * SECOND_NS);
-        budget.offerGroup(group, nowNs, sentGroups::add);
+        budget.offerGroup(group, nowNs, this);
     }
 }
