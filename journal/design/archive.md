@@ -39,6 +39,11 @@ the objects at random times, which is also the loss of the site, applies the wor
 - After a lost response, a worker compares the existing object with its own. Two workers without any base write identical objects, so both would have continued, and
   one could delete the other's unfinished base. The header now has the worker's ID. Found by reading.
 - The first test of the time limit passed without the limit: each transaction had its own object, so the search for the object was exact by itself.
+- The search for a time failed on any unreadable object that it probed. So one missing object in the middle of a slice made every time unrestorable,
+  also those before it and after the next base. It now probes the neighbors at distances 1, 2, 4 and so on.
+- Applications were identified by their version. A cluster that returns to copies of its disks uses a lost deploy's version again, and later cuts got the lost jar.
+  A chain that starts from a base now fetches the running application, and one that does not follow the last replaces the earlier ones from that time on.
+- A new shard's first batch counted as the deploy of a version that preceded the archive. A base now marks its version's time as unknown.
 
 ## Limits
 

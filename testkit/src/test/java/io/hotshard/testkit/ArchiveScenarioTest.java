@@ -56,6 +56,7 @@ final class ArchiveScenarioTest {
     private long retentionMs = NEVER;
     private long renewalBytes = NEVER;
     private long runningVersion;
+    private byte runningJar;
 
     @AfterEach
     void closeWorkers() {
@@ -195,16 +196,10 @@ final class ArchiveScenarioTest {
     @Test
     void endsTheIntervalAtLostEntries() throws IOException {
         startWorkers();
-        List<DataLossCluster.Backup> copies = scenario.getHosts(HOME).stream()
-                .map(DataLossCluster.Backup::copyReplica)
-                .toList();
+        List<DataLossCluster.Backup> copies = copyReplicas(HOME);
         scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, 1)).awaitResult();
         archiveAllSlices();
-        for (DataLossCluster.Backup copy : copies) {
-            copy.host().closeReplica();
-            copy.host().getFiles().restoreFiles(copy.files());
-        }
-        copies.forEach(copy -> copy.host().openReplica());
+        restoreReplicas(copies);
         scenario.waitUntil(() -> scenario.isServing(HOME));
         for (int count = 0; count < 10; count++) {
             scenario.sendCall(INCREMENT, HOME, homeCounter).awaitResult();
@@ -221,12 +216,7 @@ final class ArchiveScenarioTest {
     void restoresTheApplicationOfTheCut() throws IOException {
         startWorkers();
         long beforeDeployMs = archiveIncrements(1).getFirst();
-        runningVersion = 1;
-        Catalog catalog = new Catalog(new CounterApplication(), runningVersion, FunctionMonitor.NONE);
-        scenario.cluster
-                .getShards()
-                .forEach(shard ->
-                        shard.getHosts().forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog))));
+        deployJar(1, 1, HOME, OWNER, THIRD);
         archiveIncrements(1);
 
         ArchiveStatus.Deploy deploy = archive.readStatus().deploys().getFirst();
@@ -236,6 +226,52 @@ final class ArchiveScenarioTest {
                     new byte[] {0}, archive.takeCut(timeMs, 0).backup().readAttachment("jar"));
         }
         assertArrayEquals(new byte[] {1}, archive.takeCut(null, 0).backup().readAttachment("jar"));
+    }
+
+    @Test
+    void restoresTheJarThatReusesTheVersionOfALostDeploy() throws IOException {
+        startWorkers();
+        List<DataLossCluster.Backup> copies = copyReplicas(HOME, OWNER, THIRD);
+        deployJar(1, 1, HOME, OWNER, THIRD);
+        long beforeLossMs = archiveIncrements(1).getFirst();
+        restoreReplicas(copies);
+        deployJar(0, 0, HOME, OWNER, THIRD);
+        scenario.checkConvergence();
+        long afterLossMs = archiveIncrements(10).getLast();
+        deployJar(1, 2, HOME, OWNER, THIRD);
+        archiveIncrements(1);
+
+        assertEquals(List.of(1, 0, 2), List.of(readJar(beforeLossMs), readJar(afterLossMs), readJar(null)));
+        assertEquals(0, readJar(archive.readStatus().deploys().getFirst().timeMs()));
+        assertTrue(archive.readStatus().deploys().getFirst().timeMs() >= afterLossMs);
+    }
+
+    /** THIRD stands for a new shard, whose first batch also changes its version. */
+    @Test
+    void reportsNoTimeForADeployThatPrecedesTheArchive() throws IOException {
+        deployJar(1, 1, HOME, OWNER);
+        incrementBothCounters();
+        startWorkers();
+        deployJar(1, 1, THIRD);
+        scenario.sendCall(INCREMENT, THIRD, scenario.getCounterId(THIRD, 0)).awaitResult();
+        archiveAllSlices();
+
+        assertEquals(List.of(), archive.readStatus().deploys());
+    }
+
+    @Test
+    void restoresTheTimesThatDoNotNeedMissingObjects() throws IOException {
+        renewalBytes = 1;
+        startWorkers();
+        List<Long> timesMs = archiveIncrements(40);
+        List<String> names = archive.store.objectsByName().keySet().stream()
+                .filter(name -> name.startsWith("slice-" + HOME + "/log/"))
+                .toList();
+        names.subList(names.size() / 3, 2 * names.size() / 3).forEach(archive.store.objectsByName()::remove);
+
+        assertEquals(1, readCounts(timesMs.getFirst()).get(homeCounter));
+        assertRefused("is missing from the archive", timesMs.get(18));
+        assertEquals(39, readCounts(timesMs.get(38)).get(homeCounter));
     }
 
     @Test
@@ -320,7 +356,7 @@ final class ArchiveScenarioTest {
                 new ScriptedCommand(scenario.cluster, ScriptedCommand.Interceptor.NONE),
                 options,
                 () -> new ApplicationSource.ApplicationFiles(
-                        runningVersion, Map.of("jar", () -> new byte[] {(byte) runningVersion})));
+                        runningVersion, Map.of("jar", () -> new byte[] {runningJar})));
     }
 
     /** A second object has a barrier for each shard that has written. */
@@ -346,6 +382,35 @@ final class ArchiveScenarioTest {
             }
         }
         return timesMs;
+    }
+
+    private List<DataLossCluster.Backup> copyReplicas(Integer... shardIds) {
+        return Arrays.stream(shardIds)
+                .flatMap(shardId -> scenario.getHosts(shardId).stream())
+                .map(DataLossCluster.Backup::copyReplica)
+                .toList();
+    }
+
+    private static void restoreReplicas(List<DataLossCluster.Backup> copies) {
+        for (DataLossCluster.Backup copy : copies) {
+            copy.host().closeReplica();
+            copy.host().getFiles().restoreFiles(copy.files());
+        }
+        copies.forEach(copy -> copy.host().openReplica());
+    }
+
+    /** jar is the only byte of the application's attachment. */
+    private void deployJar(long version, int jar, int... shardIds) {
+        runningVersion = version;
+        runningJar = (byte) jar;
+        Catalog catalog = new Catalog(new CounterApplication(), version, FunctionMonitor.NONE);
+        for (int shardId : shardIds) {
+            scenario.getHosts(shardId).forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog)));
+        }
+    }
+
+    private int readJar(Long timeMs) throws IOException {
+        return archive.takeCut(timeMs, 0).backup().readAttachment("jar")[0];
     }
 
     private void incrementBothCounters() {

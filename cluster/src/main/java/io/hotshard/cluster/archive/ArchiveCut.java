@@ -67,7 +67,7 @@ public final class ArchiveCut implements AutoCloseable {
                     .max()
                     .orElse(0);
             Map<String, Attachment> attachments = new TreeMap<>(extraAttachments);
-            for (ArchivedFile file : view.findApplication(version).files()) {
+            for (ArchivedFile file : view.findApplication(version, timeMs).files()) {
                 attachments.put(file.attachmentName(), () -> objects.readContent(file.objectName()));
             }
             ArchiveReference reference =

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The last objects of all slices, and the times that they can restore. */
 final class ArchiveView {
@@ -53,6 +54,7 @@ final class ArchiveView {
     ArchiveStatus createStatus(long nowMs) {
         List<Interval> intervals = listIntervals();
         List<ArchiveStatus.Deploy> deploys = mergeMoments(StreamCatalog::deploys).entrySet().stream()
+                .filter(entry -> entry.getValue() != StreamCatalog.UNKNOWN_TIME)
                 .map(entry -> new ArchiveStatus.Deploy(entry.getKey(), entry.getValue()))
                 .toList();
         return new ArchiveStatus(
@@ -102,9 +104,9 @@ final class ArchiveView {
     }
 
     /** Returns version, or if the archive has missed that, the next one. A version can run on earlier data. */
-    ArchivedApplication findApplication(long version) throws IOException {
+    ArchivedApplication findApplication(long version, long timeMs) throws IOException {
         return heads.stream()
-                .flatMap(head -> head.catalog().applications().stream())
+                .flatMap(head -> streamValidApplications(head.catalog(), timeMs))
                 .filter(application -> application.version() >= version)
                 .min(Comparator.comparingLong(ArchivedApplication::version))
                 .orElseThrow(() -> new IOException("the archive lacks the application of version=" + version));
@@ -112,6 +114,15 @@ final class ArchiveView {
 
     List<String> getIsolatedPartitions() {
         return heads.getFirst().catalog().isolatedPartitions();
+    }
+
+    private static Stream<ArchivedApplication> streamValidApplications(StreamCatalog catalog, long timeMs) {
+        long numberingStartMs = catalog.applications().stream()
+                .mapToLong(ArchivedApplication::numberingStartMs)
+                .filter(startMs -> startMs < timeMs)
+                .reduce(Long.MIN_VALUE, (_, last) -> last);
+        return catalog.applications().stream()
+                .filter(application -> application.numberingStartMs() == numberingStartMs);
     }
 
     private Map<Long, Long> mergeMoments(Function<StreamCatalog, List<Moment>> selector) {

@@ -1,7 +1,6 @@
 package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.archive.LogObject.ShardPart;
-import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
@@ -262,32 +261,49 @@ public final class ArchiveWorker implements AutoCloseable {
         tailsByShardId.put(chain.shardId(), new ChainTail(start, systemRows, catalog));
     }
 
-    /** Precedes the object with the first entry of a version, since a cluster keeps only its current jar. */
+    /**
+     * Precedes the object with the first entry of a version, since a cluster keeps only its current jar. A chain that starts
+     * from a base can follow the loss of a deploy, after which a known version can have another jar.
+     */
     private void archiveApplication() throws IOException {
+        List<ChainTail> copiedTails = tailsByShardId.values().stream()
+                .filter(tail -> tail.getChainId() == sequence && tail.getIndex() > 0)
+                .toList();
         long version = tailsByShardId.values().stream()
+                .filter(tail -> tail.hasUnwrittenEntries() || copiedTails.contains(tail))
                 .mapToLong(ChainTail::getCatalogVersion)
                 .max()
                 .orElse(0);
-        if (catalog.hasApplication(version)) {
+        if (copiedTails.isEmpty() && catalog.hasApplication(version)) {
             return;
         }
-        catalog.addApplication(logClient.retryUntilTimeout("the application", () -> {
+        long timeMs = copiedTails.stream()
+                .mapToLong(ChainTail::getThroughMs)
+                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+        logClient.retryUntilTimeout("the application", () -> {
             ApplicationSource.ApplicationFiles application =
                     resources.application().fetchApplication();
             if (application.version() < version) {
                 throw new IOException(
                         "the directory has version=" + application.version() + ", and a shard version=" + version);
             }
-            List<ArchivedFile> files = new ArrayList<>();
-            for (Map.Entry<String, Attachment> attachment :
-                    application.attachmentsByName().entrySet()) {
-                byte[] content = attachment.getValue().readContent();
-                String objectName = "applications/" + Blob.computeDigest(content);
-                stream.objects().writeContent(objectName, content);
-                files.add(new ArchivedFile(attachment.getKey(), objectName));
-            }
-            return new ArchivedApplication(application.version(), files);
-        }));
+            catalog.addApplication(application.version(), writeApplicationFiles(application), timeMs);
+            return application;
+        });
+        copiedTails.forEach(tail -> catalog.recordBaseVersion(tail.getCatalogVersion()));
+    }
+
+    private List<ArchivedFile> writeApplicationFiles(ApplicationSource.ApplicationFiles application)
+            throws IOException {
+        List<ArchivedFile> files = new ArrayList<>();
+        for (Map.Entry<String, Attachment> attachment :
+                application.attachmentsByName().entrySet()) {
+            byte[] content = attachment.getValue().readContent();
+            String objectName = "applications/" + Blob.computeDigest(content);
+            stream.objects().writeContent(objectName, content);
+            files.add(new ArchivedFile(attachment.getKey(), objectName));
+        }
+        return files;
     }
 
     private void writeObject() throws IOException {

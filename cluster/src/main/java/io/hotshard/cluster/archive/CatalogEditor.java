@@ -1,6 +1,7 @@
 package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
@@ -68,11 +69,26 @@ final class CatalogEditor {
     }
 
     boolean hasApplication(long minVersion) {
-        return applications.stream().anyMatch(application -> application.version() >= minVersion);
+        return !applications.isEmpty() && applications.getLast().version() >= minVersion;
     }
 
-    void addApplication(ArchivedApplication application) {
-        applications.add(application);
+    /** Records the running application. If it does not follow the last one, it replaces the earlier ones after timeMs. */
+    void addApplication(long version, List<ArchivedFile> files, long timeMs) {
+        long numberingStartMs =
+                applications.isEmpty() ? Long.MIN_VALUE : applications.getLast().numberingStartMs();
+        ArchivedApplication application = new ArchivedApplication(version, numberingStartMs, files);
+        if (!hasApplication(version)) {
+            applications.add(application);
+        } else if (!application.equals(applications.getLast())) {
+            long firstLostVersion = applications.contains(application) ? version + 1 : version;
+            deployMsByVersion.keySet().removeIf(deployVersion -> deployVersion >= firstLostVersion);
+            applications.add(new ArchivedApplication(version, timeMs, files));
+        }
+    }
+
+    /** Records that a base has version, whose deploy the archive has missed unless it has its time. */
+    void recordBaseVersion(long version) {
+        deployMsByVersion.putIfAbsent(version, StreamCatalog.UNKNOWN_TIME);
     }
 
     void addChain(Chain chain) {

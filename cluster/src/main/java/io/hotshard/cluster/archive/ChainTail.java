@@ -75,6 +75,10 @@ final class ChainTail implements AutoCloseable {
         return throughMs;
     }
 
+    boolean hasUnwrittenEntries() {
+        return !unwrittenEntries.isEmpty();
+    }
+
     long getCatalogVersion() {
         return counters.catalogVersion();
     }

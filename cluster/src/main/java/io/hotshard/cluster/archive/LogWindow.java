@@ -15,7 +15,10 @@ import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -60,10 +63,11 @@ final class LogWindow implements AutoCloseable {
         long highSequence = view.lastSequence();
         // The first probe is the last object, since a time that was wrong breaks the order of earlier ones.
         for (long probe = highSequence; lowSequence < highSequence; probe = (lowSequence + highSequence + 1) / 2) {
-            if (getPart(readHeader(probe)).batchTimeMs() < timeMs) {
-                lowSequence = probe;
+            LogObject object = readNearbyHeader(probe, lowSequence + 1, highSequence);
+            if (getPart(object).batchTimeMs() < timeMs) {
+                lowSequence = object.header().sequence();
             } else {
-                highSequence = probe - 1;
+                highSequence = object.header().sequence() - 1;
             }
         }
         loadSteps(
@@ -171,6 +175,27 @@ final class LogWindow implements AutoCloseable {
 
     private void dropStepsFrom(int stepIndex) {
         steps.subList(stepIndex, steps.size()).clear();
+    }
+
+    /**
+     * Reads the header of sequence, or else another from minSequence through maxSequence. A cut needs few of the objects that
+     * its search probes, so damage to those must not fail it.
+     */
+    private LogObject readNearbyHeader(long sequence, long minSequence, long maxSequence) throws IOException {
+        Set<Long> candidates = new LinkedHashSet<>(List.of(sequence));
+        for (long distance = 1; distance <= 2 * (maxSequence - minSequence); distance *= 2) {
+            candidates.add(Math.min(sequence + distance, maxSequence));
+            candidates.add(Math.max(sequence - distance, minSequence));
+        }
+        IOException firstFailure = null;
+        for (long candidate : candidates) {
+            try {
+                return readHeader(candidate);
+            } catch (IOException e) {
+                firstFailure = Objects.requireNonNullElse(firstFailure, e);
+            }
+        }
+        throw Objects.requireNonNull(firstFailure);
     }
 
     private LogObject readHeader(long sequence) throws IOException {

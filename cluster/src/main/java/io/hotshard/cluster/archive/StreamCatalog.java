@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstSequence the first log object that is retained, which is a checkpoint
  * @param firstUses by the ID of any shard, the time of the first batch of this slice that depends on it
  * @param abandonments by shard ID, when the shard was found to have no replicas
- * @param deploys by version of the application, the time of its first batch in this slice
+ * @param deploys by version of the application, the time of its first batch in this slice, or UNKNOWN_TIME if it was first seen in a base
  * @param isolatedPartitions the entries of an {@link io.hotshard.cluster.backup.IsolationList}
  */
 record StreamCatalog(
@@ -24,6 +24,9 @@ record StreamCatalog(
         List<Moment> deploys,
         List<ArchivedApplication> applications,
         List<String> isolatedPartitions) {
+    /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
+    static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
     record Moment(long key, long timeMs) {}
 
     /**
@@ -68,8 +71,13 @@ record StreamCatalog(
         }
     }
 
-    /** The attachments of a backup whose shards have run at most version. */
-    record ArchivedApplication(long version, List<ArchivedFile> files) {}
+    /**
+     * The attachments of a backup whose shards have run at most version.
+     *
+     * @param numberingStartMs after this time, the applications with an earlier one are invalid. A cluster that has lost a
+     *     deploy uses its version again.
+     */
+    record ArchivedApplication(long version, long numberingStartMs, List<ArchivedFile> files) {}
 
     record ArchivedFile(String attachmentName, String objectName) {}
 }
