@@ -9,6 +9,7 @@ import static io.hotshard.testkit.CounterApplication.REQUIRE_COUNTER;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -170,6 +171,20 @@ final class RestoreScenarioTest {
 
         assertRestored(target);
         assertRefused("already has the data of this backup", () -> restoreInto(target));
+    }
+
+    @Test
+    void succeedsIfAConcurrentRestoreFinishesBeforeItsChunks() throws IOException {
+        AtomicBoolean hasRunOtherRestore = new AtomicBoolean();
+
+        new ScriptedCommand(target.cluster, (_, _, request) -> {
+                    if (request instanceof LoadChunk && !hasRunOtherRestore.getAndSet(true)) {
+                        assertDoesNotThrow(() -> restoreInto(target));
+                    }
+                })
+                .restoreBackup(backup);
+
+        assertRestored(target);
     }
 
     /** A concurrent command plans other ranges if the cluster has got another shard. */

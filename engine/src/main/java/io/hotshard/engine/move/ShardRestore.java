@@ -85,9 +85,12 @@ public final class ShardRestore {
 
     /**
      * Applies a batch that came from the backup's shard sourceShardId, unless it was applied before. Returns false if the
-     * shard is not loading backupId, or lacks an earlier chunk.
+     * shard neither loads nor has restored backupId, or lacks an earlier chunk.
      */
     public boolean loadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) {
+        if (new Restore(backupId, true, true).equals(readRestore())) {
+            return true;
+        }
         LoadedChunks loaded = context.table().readRecord(LoadedChunks.class, sourceShardId);
         long nextSequence = loaded == null ? 0 : loaded.chunkCount();
         if (!isLoading(backupId) || sequence > nextSequence) {
