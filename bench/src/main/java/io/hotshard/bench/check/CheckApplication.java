@@ -4,12 +4,8 @@ import io.hotshard.api.Application;
 import io.hotshard.api.Call;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.bench.executor.ApplicationJars;
 import io.hotshard.testkit.listappend.ListAppendApplication;
 import io.hotshard.ticketing.TicketingApplication;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,11 +13,6 @@ import java.util.stream.Stream;
 public final class CheckApplication implements Application {
     private final Application ticketing = new TicketingApplication();
     private final Application listAppend = new ListAppendApplication();
-
-    /** Writes a jar that only names this class, which every node already has on its class path. */
-    static void writeJar(Path path) throws IOException {
-        Files.write(path, ApplicationJars.createJar(CheckApplication.class));
-    }
 
     @Override
     public List<Table<?>> getTables() {

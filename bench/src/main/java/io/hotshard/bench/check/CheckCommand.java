@@ -46,7 +46,7 @@ public final class CheckCommand implements Subcommand {
 
     @Command(name = "write-application", description = "Writes the application jar that serves both workloads.")
     void writeApplication(@Parameters(paramLabel = "JAR") Path jar) throws IOException {
-        CheckApplication.writeJar(jar);
+        CheckJar.writeJar(jar);
     }
 
     @Command(name = "history", description = "Checks a recorded history.")

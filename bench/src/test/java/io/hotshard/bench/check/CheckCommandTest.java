@@ -77,6 +77,7 @@ class CheckCommandTest {
         cluster.killNode(0);
         cluster.startNode(0);
         assertEquals(0, exitCode.join(), output::toString);
+        assertTrue(output.toString().contains(" watch OK"), output::toString);
 
         // Without one acknowledged deposit, the history has money that no request explains.
         String requestId = HistoryFile.readCalls(historyPath).stream()
