@@ -54,6 +54,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A least interval between an ordinary node's wake-ups](design/loop-interval.md)
 - [Many sales at once](design/many-sales.md)
 - [One memory budget](design/memory-budget.md)
+- [Merged reads and watches](design/merged-reads.md)
 - [The module layout, and concurrent test stages](design/modules-and-ci.md)
 - [What operators see during a sale](design/monitoring.md)
 - [One node runtime for the server and the simulator](design/node-runtime.md)
@@ -64,6 +65,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Moving a hash range](design/range-moves.md)
 - [Range ownership after a loss of history](design/range-recovery.md)
 - [Partial reachability and connections](design/reachability.md)
+- [The read budget](design/read-budget.md)
 - [Relays](design/relays.md)
 - [Replication: Raft when directories and processes can come back](design/replication.md)
 - [Outcomes of refusals, and the cancellation of requests](design/request-cancellation.md)

@@ -28,9 +28,11 @@ class CheckJarTest {
         Path jarPath = directory.resolve("check.jar");
         CheckJar.writeJar(jarPath);
 
-        try (URLClassLoader loader = new URLClassLoader(new URL[] {jarPath.toUri().toURL()}, new NodeClassLoader())) {
-            Application application = (Application)
-                    loader.loadClass(CheckApplication.class.getName()).getConstructor().newInstance();
+        try (URLClassLoader loader =
+                new URLClassLoader(new URL[] {jarPath.toUri().toURL()}, new NodeClassLoader())) {
+            Application application = (Application) loader.loadClass(CheckApplication.class.getName())
+                    .getConstructor()
+                    .newInstance();
             assertEquals(
                     new Catalog(new CheckApplication()).getFunctions().size(),
                     new Catalog(application).getFunctions().size());
