@@ -96,7 +96,9 @@ public final class OrderSync {
 
     /** The first snapshot has the orders from before this program. One after a RESET can have orders that it has missed. */
     private void addOrder(Change change, Order order) throws SQLException {
-        boolean isDue = !order.refunded() && (change.type() == ChangeType.PUT || hasReset);
+        // A transfer is also a PUT, and can concern an old order that the first snapshot has yet to reach.
+        boolean isPurchase = change.type() == ChangeType.PUT && order.ownerFanId() == order.payerFanId();
+        boolean isDue = !order.refunded() && (isPurchase || hasReset);
         setParameters(
                 putOrder,
                 order.eventId(),

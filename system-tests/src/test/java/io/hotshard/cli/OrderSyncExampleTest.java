@@ -18,6 +18,7 @@ import io.hotshard.ticketing.OrderRequest;
 import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.SectionSpec;
 import io.hotshard.ticketing.Tables;
+import io.hotshard.ticketing.TransferOrderRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,14 +81,20 @@ final class OrderSyncExampleTest {
             long earlierOrderId = purchaseSeat(client, 0);
             Child consumer = processes.startJava(arguments);
             waitForCopy(client, jdbcUrl);
+            // A transfer can precede its order's row in the first snapshot.
+            assertEquals(
+                    1,
+                    queryRows(jdbcUrl, "DELETE FROM confirmations RETURNING order_id")
+                            .size());
+            client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, earlierOrderId, 0, 1))
+                    .getValue();
             Set<String> expectedKeys = new HashSet<>();
 
             for (int round = 0; round < ROUND_COUNT; round++) {
                 for (long fanId = 0; fanId < TestCluster.FAN_COUNT; fanId++) {
                     expectedKeys.add("order-" + EVENT_ID + "-" + purchaseSeat(client, fanId));
                 }
-                int leaderNodeId =
-                        cluster.admin.locatePartition("event:" + EVENT_ID).leaderNodeId();
+                int leaderNodeId = waitForLeader(cluster);
                 cluster.stopNode(leaderNodeId);
                 int acceptedCount = acceptedKeys.size();
                 expectedKeys.add("order-" + EVENT_ID + "-" + purchaseSeat(client, round));
@@ -110,6 +118,15 @@ final class OrderSyncExampleTest {
         } finally {
             mail.stop(0);
         }
+    }
+
+    private static int waitForLeader(TestCluster cluster) throws Exception {
+        AtomicReference<Integer> nodeId = new AtomicReference<>();
+        waitUntil("the event's shard has a leader", () -> {
+            nodeId.set(cluster.admin.locatePartition("event:" + EVENT_ID).leaderNodeId());
+            return nodeId.get() != null;
+        });
+        return nodeId.get();
     }
 
     /** It refuses every seventh request. */

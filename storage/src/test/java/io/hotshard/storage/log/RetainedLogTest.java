@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class RetainedLogTest {
     private static final int SEGMENT_BYTES = 4096;
@@ -40,6 +43,23 @@ class RetainedLogTest {
         assertEquals(1, readEntries(1, 1).size());
         assertFalse(log.getRetainedLog().containsEntry(51));
         assertEquals(7, log.getRetainedLog().getOldestTimeMs());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the recovery deletes the compacted segments that have yet to be renamed",
+            withExceptions = AssertionFailedError.class)
+    void keepsCompactedEntriesAfterACrashBeforeTheirRename() throws IOException {
+        appendEntries(1, 50, 200);
+        log.compactPrefix(log.getLastIndex());
+        while (!log.getRetainedLog().containsEntry(1)) {
+            if (!disk.runStep(Disk.Queue.LOG)) {
+                throw new IllegalStateException("the compaction has retained no segment");
+            }
+        }
+        log = openLog(SEGMENT_BYTES);
+
+        assertTrue(log.getStartPosition().index() == 0 || log.getRetainedLog().containsEntry(1));
     }
 
     @Test
