@@ -65,8 +65,11 @@ final class ChangesCommand extends ClusterCommand {
                         tableNames,
                         options,
                         EncodedChangeFeed.DEFAULT_BUFFER_BYTES)) {
-            feed.writePages(new ChangeJsonWriter(
-                    new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES), true));
+            feed.writePages(
+                    new ChangeJsonWriter(
+                            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
+                            true),
+                    false);
         }
         return SUCCESS;
     }

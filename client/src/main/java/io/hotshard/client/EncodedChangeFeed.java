@@ -68,6 +68,19 @@ public final class EncodedChangeFeed implements AutoCloseable {
         return runAfterWait(consumer::hasPage, timeout, consumer::takePage);
     }
 
+    /** Throws UNAVAILABLE if this process has been unable to read any shard for some seconds. */
+    public void requireReadableShard() {
+        runAfterWait(() -> true, Duration.ZERO, () -> {
+            if (consumer.isStalled()) {
+                throw new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "the change feed can read no shard: " + consumer.describeWait());
+            }
+            return this;
+        });
+    }
+
     @Override
     public void close() {
         terminateFeed(new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the change feed is closed"));

@@ -53,7 +53,7 @@ public final class ChangeConsumer {
     private static final long UNKNOWN_SHARD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** Longer than an election, which needs no operator's attention. */
-    private static final long MIN_LOGGED_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MIN_STALL_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final RateLimitedLog waitLog =
             new RateLimitedLog(LoggerFactory.getLogger(ChangeConsumer.class)::warn, "The change feed waits");
@@ -158,6 +158,17 @@ public final class ChangeConsumer {
         return page;
     }
 
+    /** Returns whether every shard with a range has failed for longer than an election. */
+    public boolean isStalled() {
+        long maxStartNs = clock.getMonotonicNs() - MIN_STALL_NS;
+        return shardsById.values().stream()
+                        .filter(shard -> !shard.getCursors().isEmpty())
+                        .mapToLong(ShardFeed::getFailureStartNs)
+                        .max()
+                        .orElse(Long.MAX_VALUE)
+                <= maxStartNs;
+    }
+
     /** Explains why the consumer has not started, or makes no progress. */
     public String describeWait() {
         return shardsById.values().stream()
@@ -244,7 +255,7 @@ public final class ChangeConsumer {
     }
 
     private long sendRequest(ShardFeed shard, boolean isLarge, long nowNs) {
-        if (shard.getFailureStartNs() <= nowNs - MIN_LOGGED_WAIT_NS) {
+        if (shard.getFailureStartNs() <= nowNs - MIN_STALL_NS) {
             waitLog.logWarning(nowNs, shard::describeFailure);
         }
         int shareCount = isLarge ? MAX_LARGE_REQUESTS : Math.max(MAX_LARGE_REQUESTS, shardsById.size());

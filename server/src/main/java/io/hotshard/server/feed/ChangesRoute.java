@@ -75,7 +75,7 @@ public final class ChangesRoute {
             try (feed) {
                 ChangeJsonWriter output = new ChangeJsonWriter(stream, quotesLargeIntegers);
                 try {
-                    feed.writePages(output);
+                    feed.writePages(output, true);
                 } catch (HotshardException e) {
                     output.writeError(e);
                 }

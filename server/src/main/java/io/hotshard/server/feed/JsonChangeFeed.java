@@ -54,8 +54,12 @@ public final class JsonChangeFeed implements AutoCloseable {
         this.feed = client.openEncodedChangeFeed(tables, options, bufferBytes);
     }
 
-    /** Returns only after the last page. */
-    public void writePages(ChangeJsonWriter output) throws IOException, InterruptedException {
+    /**
+     * Returns only after the last page.
+     *
+     * @param failsWhenStalled whether to throw UNAVAILABLE while no shard is readable, so that the reader tries another node
+     */
+    public void writePages(ChangeJsonWriter output, boolean failsWhenStalled) throws IOException, InterruptedException {
         tables.forEach(table -> output.setTable(table, initialHistory));
         ChangeConsumer.EncodedPage page;
         do {
@@ -69,6 +73,9 @@ public final class JsonChangeFeed implements AutoCloseable {
                 }
             }
             output.writeCursor(page.cursor());
+            if (failsWhenStalled && page.chunks().isEmpty() && !page.isLast()) {
+                feed.requireReadableShard();
+            }
         } while (!page.isLast());
     }
 

@@ -102,6 +102,18 @@ final class ChangeFeedTest {
     }
 
     @Test
+    void endsTheStreamOfANodeThatCanReadNoShard() throws IOException, InterruptedException {
+        startCluster(3, Transport.PLAINTEXT, Map.of(), null);
+        Stream<String> lines = requestChanges("'tables':['wallets']").body();
+
+        cluster.stopNode(1);
+        cluster.stopNode(2);
+
+        JsonNode lastLine = MAPPER.readTree(lines.limit(120).toList().getLast());
+        assertEquals("UNAVAILABLE", lastLine.path("error").asText(), lastLine.toString());
+    }
+
+    @Test
     void closingTheClientEndsAWaitingRead() throws IOException {
         startCluster(1, Transport.LOOPBACK, Map.of(), null);
         ChangeFeed feed = client.openChangeFeed(List.of(Tables.WALLETS), ChangeFeedOptions.DEFAULT);
