@@ -66,6 +66,9 @@ of 1.13. At the transfer, the follower was 1.5 times as fast in 93 cases, twice 
   its low speed for ten minutes, that leaves two transfers. A minimum interval between transfers was then unnecessary, and it would have delayed leaving a slow successor.
 - **Nodes that share cores handed over without a fault**, three times in 20 s with five nodes on three cores. A busy node waited 14 to 30% of the time, and
   an idle one hardly at all. Contention now counts only from 40%. So a single competing thread, which costs at most a third, moves no leader.
+- **A transfer while idle barred the replica for ten minutes.** On 300 servers, a hot leader lost a core to steal and shed 138,000 calls, while its only
+  fast follower still reported the speed at which it had handed over minutes before. After a transfer under light load, that limit now pauses while the
+  shard logs four times as much, and at least 256 KiB/s. A follower sees that in the batches that it applies, so no message changed.
 - **The confirmation ran while the leader was idle.** On rented machines, a hot leader with 73% of a follower's speed therefore handed over 0.4 s after
   its sale began, while clients were still moving to relays. It now counts only under load.
 - **Displaced leaders moved to the slow node**, which had just become the least loaded, and back after 5 s. They now avoid a node with half their speed.

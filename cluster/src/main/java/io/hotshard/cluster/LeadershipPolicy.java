@@ -119,6 +119,7 @@ final class LeadershipPolicy {
         }
         replica.setCompetingLoad(load.getCompetingCallsPerSecond());
         load.sampleQueue(engine.getQueuedCallCount());
+        speeds.updateLogRate(engine.getReplicatedBytes(), nowNs);
         replica.setCpuSpeed(speeds.getReportedSpeed(nowNs));
         speeds.addSample(engine.isServing() ? replica.getStatus().followers() : List.of(), load.needsCpu(), nowNs);
         hadBusierLeader = load.hasBusierLeader();
@@ -142,7 +143,7 @@ final class LeadershipPolicy {
         for (FollowerStatus follower : speeds.listFasterFollowers(load.needsCpu(), nowNs)) {
             long maxLoad = load.computeMaxCompetingRate(speeds.computeCapacityRatio(follower));
             if (replica.transferLeadership(follower.nodeId(), maxLoad)) {
-                speeds.recordTransfer(nowNs);
+                speeds.recordTransfer(load.needsCpu(), nowNs);
                 LOGGER.warn(
                         "shardId={} hands leadership to nodeId={}, whose cpuSpeed={} exceeds this node's cpuSpeed={}",
                         shardId,

@@ -23,6 +23,12 @@ final class SlowLeaderDetector {
     private static final long LIGHT_LOAD_CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(10);
     /** Steal and quotas slow only a busy node, so a former leader would otherwise look fast, and lead again. */
     private static final long SPEED_LIMIT_NS = TimeUnit.MINUTES.toNanos(10);
+    /** After a transfer under light load, that limit does not apply while the shard logs this many times more. */
+    private static final int LOAD_INCREASE_FACTOR = 4;
+
+    private static final long MIN_INCREASED_BYTES_PER_SECOND = 256 * 1024;
+    /** The log's rate is an average with this time constant. */
+    private static final double LOG_RATE_DECAY_NS = 1e9;
     /** Leadership returns to a replica that is at most this part of slowLeaderPercent slower. */
     private static final double RETURN_THRESHOLD_RATIO = 0.4;
 
@@ -34,6 +40,10 @@ final class SlowLeaderDetector {
     private int speedBeforeLeading;
     private int speedLimit;
     private long speedLimitEndNs = Long.MIN_VALUE;
+    private double maxLimitedBytesPerSecond;
+    private double logBytesPerSecond;
+    private long lastReplicatedBytes;
+    private long lastLogSampleNs;
 
     /** With slowLeaderPercent=0, no leader is slow. */
     SlowLeaderDetector(IntSupplier cpuSpeed, int slowLeaderPercent) {
@@ -43,7 +53,17 @@ final class SlowLeaderDetector {
 
     /** Returns the speed that this replica can be expected to have as a leader. */
     int getReportedSpeed(long nowNs) {
-        return Math.min(cpuSpeed.getAsInt(), nowNs < speedLimitEndNs ? speedLimit : Integer.MAX_VALUE);
+        boolean isLimited = nowNs < speedLimitEndNs && logBytesPerSecond <= maxLimitedBytesPerSecond;
+        return Math.min(cpuSpeed.getAsInt(), isLimited ? speedLimit : Integer.MAX_VALUE);
+    }
+
+    /** replicatedBytes is the total since the replica opened. */
+    void updateLogRate(long replicatedBytes, long nowNs) {
+        long elapsedNs = Math.max(1, nowNs - lastLogSampleNs);
+        double measuredRate = (replicatedBytes - lastReplicatedBytes) * 1e9 / elapsedNs;
+        logBytesPerSecond += (measuredRate - logBytesPerSecond) * Math.min(1, elapsedNs / LOG_RATE_DECAY_NS);
+        lastReplicatedBytes = replicatedBytes;
+        lastLogSampleNs = nowNs;
     }
 
     /**
@@ -92,9 +112,13 @@ final class SlowLeaderDetector {
         return follower.cpuSpeed() / (Math.max(1, cpuSpeed.getAsInt()) * (1 + slowLeaderPercent / 100.0));
     }
 
-    void recordTransfer(long nowNs) {
+    void recordTransfer(boolean needsCpu, long nowNs) {
         speedLimit = cpuSpeed.getAsInt();
         speedLimitEndNs = nowNs + SPEED_LIMIT_NS;
+        // A slower leader logs less of the same load, so a transfer under load must not lift its own limit.
+        maxLimitedBytesPerSecond = needsCpu
+                ? Double.POSITIVE_INFINITY
+                : Math.max(MIN_INCREASED_BYTES_PER_SECOND, LOAD_INCREASE_FACTOR * logBytesPerSecond);
     }
 
     /** Returns whether the follower nodeId would hand leadership back to this replica. */

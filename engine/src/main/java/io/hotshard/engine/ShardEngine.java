@@ -71,6 +71,7 @@ public final class ShardEngine implements StateMachine {
     private @Nullable Leader leader;
     private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
+    private long appliedBytes;
 
     public ShardEngine(EngineContext context, Witnesses witnesses, Function<StateMachine, Replica> replicaFactory) {
         SystemSchema.checkVersion(context.store().getRows(), scratch);
@@ -113,6 +114,11 @@ public final class ShardEngine implements StateMachine {
 
     public long getLoggedBytes() {
         return pipelineStatistics.getBatchBytes();
+    }
+
+    /** Returns the bytes of the batches that this replica has logged as a leader or applied as a follower. */
+    public long getReplicatedBytes() {
+        return getLoggedBytes() + appliedBytes;
     }
 
     public long getLoggedBatchCount() {
@@ -305,6 +311,7 @@ public final class ShardEngine implements StateMachine {
 
     @Override
     public void applyBatch(LogPosition position, byte[] batch) {
+        appliedBytes += batch.length;
         ResultStore results = context.store().getResults();
         storeWriter.applyBatch(batch, context.store().getRows(), results);
         SystemSchema.checkVersion(context.store().getRows(), scratch);

@@ -84,6 +84,19 @@ final class SlowLeaderTest {
     }
 
     @Test
+    void returnsOverloadedShardToReplicaThatWasSlowWhileIdle() {
+        scenario.getHotNode().getCpu().setSlowdown(10);
+        scenario.cluster.runFor(13_000);
+        assertNotEquals(scenario.getHotNode(), getLeaderNode());
+
+        scenario.cluster.getNodes().forEach(node -> node.getCpu().setSlowdown(3));
+        scenario.getHotNode().getCpu().setSlowdown(1);
+        scenario.runLoad(1, 5);
+
+        assertEquals(scenario.getHotNode(), getLeaderNode());
+    }
+
+    @Test
     void returnsToRecoveredPreferredReplicaAfterTenMinutes() {
         scenario.getHotNode().getCpu().setSlowdown(3);
         scenario.cluster.runFor(13_000);

@@ -17,7 +17,7 @@ final class ZoneAvoidanceTest {
     @ValueSource(ints = {0, 2})
     void movesAllLeadersOutOfAZoneThatLosesPackets(int zoneIndex) {
         test.waitUntilSettled();
-        for (int second = 0; second < 10; second++) {
+        for (int second = 0; second < 30; second++) {
             for (SimulatedNode node : listZoneNodes(zoneIndex)) {
                 test.cluster
                         .getNodes()

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The share of a node's recent socket writes to each zone that TCP had to repeat. Thread-safe. */
+/** The share of a node's recent TCP segments to each zone that were lost and retransmitted. Thread-safe. */
 public final class RetransmissionRates {
     /** Fewer retransmissions are noise. */
     private static final int MIN_RETRANSMISSION_COUNT = 3;
@@ -17,15 +17,15 @@ public final class RetransmissionRates {
     private static final int MIN_REPORTED_PERMILLE = 2;
 
     private static final class Counts {
-        double writeCount;
+        double segmentCount;
         double retransmissionCount;
     }
 
     private final Map<Integer, Counts> countsByNodeId = new HashMap<>();
 
-    public synchronized void addCounts(int peerNodeId, long writeCount, long retransmissionCount) {
+    public synchronized void addCounts(int peerNodeId, long segmentCount, long retransmissionCount) {
         Counts counts = countsByNodeId.computeIfAbsent(peerNodeId, _ -> new Counts());
-        counts.writeCount += writeCount;
+        counts.segmentCount += segmentCount;
         counts.retransmissionCount += retransmissionCount;
     }
 
@@ -34,16 +34,16 @@ public final class RetransmissionRates {
         SortedMap<String, Counts> countsByZone = new TreeMap<>();
         countsByNodeId.forEach((nodeId, counts) -> {
             Counts sum = countsByZone.computeIfAbsent(zones.getZone(nodeId), _ -> new Counts());
-            sum.writeCount += counts.writeCount;
+            sum.segmentCount += counts.segmentCount;
             sum.retransmissionCount += counts.retransmissionCount;
-            counts.writeCount /= 2;
+            counts.segmentCount /= 2;
             counts.retransmissionCount /= 2;
         });
         countsByZone.remove(NodeZones.UNNAMED);
         return countsByZone.entrySet().stream()
                 .filter(entry -> entry.getValue().retransmissionCount >= MIN_RETRANSMISSION_COUNT)
                 .map(entry -> new NodeReport.Retransmissions(entry.getKey(), (int)
-                        Math.min(1000, 1000 * entry.getValue().retransmissionCount / entry.getValue().writeCount)))
+                        Math.min(1000, 1000 * entry.getValue().retransmissionCount / entry.getValue().segmentCount)))
                 .filter(rate -> rate.permille() >= MIN_REPORTED_PERMILLE)
                 .toList();
     }

@@ -33,6 +33,9 @@ final class ZoneAvoidancePolicy implements Policy {
     /** A zone's best path must be this many times worse than every path between other zones. */
     private static final int MIN_RETRANSMISSION_RATIO = 3;
 
+    /** A machine without spare CPU time drops packets itself, as when it starts. */
+    private static final int MAX_BUSY_PERCENT = 75;
+
     /** In repair delays: how long a zone stays avoided after its last fault. */
     private static final int AVOIDANCE_DELAY_FACTOR = 15;
 
@@ -44,6 +47,7 @@ final class ZoneAvoidancePolicy implements Policy {
 
     private final Set<String> downZones = new HashSet<>();
     private final Stopwatches<String> returnTimes = new Stopwatches<>();
+    private final Stopwatches<String> lossTimes = new Stopwatches<>();
     private final Stopwatches<String> faultlessTimes = new Stopwatches<>();
 
     @Override
@@ -52,14 +56,19 @@ final class ZoneAvoidancePolicy implements Policy {
                 .filter(node -> node.isActive() && !node.getNamedZone().equals(NodeZones.UNNAMED))
                 .collect(Collectors.groupingBy(NodeRecord::zone, TreeMap::new, Collectors.toList()));
         SortedMap<String, String> faultsByZone = new TreeMap<>();
+        String avoidedZone = AvoidedZone.getZone(plan.getState());
+        Optional<String> lossyZone = findLossyZone(view, nodesByZone);
         nodesByZone.forEach((zone, nodes) -> {
             if (observeOutage(view, plan, zone, nodes)) {
                 faultsByZone.put(zone, "has failed repeatedly");
             }
+            boolean isLossy = lossyZone.equals(Optional.of(zone)) && hasSpareCpu(view, nodes);
+            if (lossTimes.observeCondition(zone, isLossy, view.getTimeMs())
+                    >= (zone.equals(avoidedZone) ? 0 : view.getOptions().repairDelayMs())) {
+                faultsByZone.put(zone, "loses packets");
+            }
         });
-        findLossyZone(view, nodesByZone).ifPresent(zone -> faultsByZone.put(zone, "loses packets"));
 
-        String avoidedZone = AvoidedZone.getZone(plan.getState());
         if (avoidedZone.equals(NodeZones.UNNAMED)) {
             faultlessTimes.removeKeys(_ -> true);
             faultsByZone.keySet().stream()
@@ -77,6 +86,16 @@ final class ZoneAvoidancePolicy implements Policy {
                 || !canAvoidZone(avoidedZone, nodesByZone.keySet())) {
             plan.putSetting(AvoidedZone.SETTING_NAME, new byte[0]);
         }
+    }
+
+    /** Returns whether most of nodes run with spare CPU time, so that only the network can explain their losses. */
+    private static boolean hasSpareCpu(ClusterView view, List<NodeRecord> nodes) {
+        long nodeCount = nodes.stream()
+                .filter(node -> view.isLive(node.nodeId()))
+                .flatMap(node -> Stream.ofNullable(view.findReport(node.nodeId())))
+                .filter(report -> report.busyPercent() <= MAX_BUSY_PERCENT)
+                .count();
+        return 2 * nodeCount > nodes.size();
     }
 
     private boolean canAvoidZone(String zone, Set<String> zones) {

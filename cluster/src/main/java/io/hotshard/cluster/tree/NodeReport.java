@@ -23,7 +23,7 @@ public record NodeReport(
         List<Integer> shardIds,
         List<LeaderReport> leaders,
         List<Retransmissions> retransmissions) {
-    /** The packets that TCP repeats for every 1,000 writes to the nodes of zone. A zone with hardly any is left out. */
+    /** The lost ones of every 1,000 TCP segments to the nodes of zone. A zone with hardly any is left out. */
     public record Retransmissions(String zone, int permille) {}
 
     public int getRetransmissionPermille(String zone) {

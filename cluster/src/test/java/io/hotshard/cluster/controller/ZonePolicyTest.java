@@ -14,6 +14,7 @@ import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.protocol.NodeZones;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -112,7 +113,7 @@ final class ZonePolicyTest {
         for (int round = 0; round < 3; round++) {
             model.retransmissionPermille =
                     (node, zone) -> node.zone().equals("c") ? sentPermille : zone.equals("c") ? receivedPermille : 0;
-            model.runFor(1);
+            model.runFor(round == 0 ? 21 : 1);
             model.retransmissionPermille = (_, _) -> 0;
             model.runFor(280);
             assertEquals("c", AvoidedZone.getZone(model.state));
@@ -127,12 +128,29 @@ final class ZonePolicyTest {
     void avoidsNoZoneForLossEverywhereOnOnePathOrAtOneNode() {
         PolicyModel model = createModel("abc".repeat(5), "");
         model.retransmissionPermille = (node, _) -> node.zone().equals("c") ? 30 : 20;
-        model.runFor(10);
+        model.runFor(30);
         model.retransmissionPermille = (node, zone) -> node.zone().equals("c") && zone.equals("a") ? 50 : 0;
-        model.runFor(10);
+        model.runFor(30);
         model.retransmissionPermille = (node, _) -> node.nodeId() == 0 ? 500 : 0;
-        model.runFor(10);
+        model.runFor(30);
         assertEquals(ClusterState.INITIAL_VERSION, model.state.getVersion());
+    }
+
+    @Test
+    void avoidsNoZoneForLossWhileItIsDownOrStarting() {
+        PolicyModel model = createModel("abc".repeat(2), "");
+        model.retransmissionPermille = (_, zone) -> zone.equals("c") ? 50 : 0;
+        model.deadNodeIds.addAll(List.of(2, 5));
+        model.runFor(60);
+        model.deadNodeIds.clear();
+        model.busyPercents.putAll(Map.of(2, 90, 5, 90));
+        model.runFor(120);
+        model.busyPercents.clear();
+        model.runFor(15);
+        model.retransmissionPermille = (_, _) -> 0;
+        model.runFor(10);
+
+        assertEquals(NodeZones.UNNAMED, AvoidedZone.getZone(model.state));
     }
 
     @Test
