@@ -5,6 +5,9 @@ public final class Limits {
     public static final int MAX_ARGUMENT_BYTES = 256 * 1024;
     public static final int MAX_RESULT_BYTES = 1024 * 1024;
     public static final int MAX_ROW_BYTES = 64 * 1024;
+    /** A byte[] partition ID or key, or the UTF-8 of a String one. A longer one gives INVALID_ARGUMENT. */
+    public static final int MAX_KEY_BYTES = 255;
+
     public static final int MAX_WRITE_SET_BYTES = 4 * 1024 * 1024;
     public static final int MAX_WRITE_SET_ROWS = 65_536;
     /** Rows of lendable tables that one call can access by key. */

@@ -2,6 +2,8 @@ package io.hotshard.api;
 
 import static io.hotshard.api.codec.BitMixer.mixBits;
 
+import io.hotshard.api.codec.KeyDigest;
+
 /**
  * A family of partitions, such as {@code event} in {@code event:42}.
  *
@@ -23,6 +25,11 @@ public final class PartitionKind {
 
     public String getName() {
         return name;
+    }
+
+    /** Returns the integer that stands for a String, UUID or byte[] partition ID in the methods that take a long. */
+    public static long computePartitionId(Object partitionId) {
+        return KeyDigest.computePartitionId(partitionId);
     }
 
     public long hashPartition(long partitionId) {

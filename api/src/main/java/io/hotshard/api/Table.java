@@ -1,8 +1,8 @@
 package io.hotshard.api;
 
 import io.hotshard.api.codec.Codecs;
+import io.hotshard.api.codec.KeyLayout;
 import io.hotshard.api.codec.RowCodec;
-import java.util.Arrays;
 
 /**
  * Declares a table whose rows are records with one {@link PartitionId} and up to two {@link Key} components. Keep it in
@@ -20,7 +20,9 @@ public record Table<R extends Record>(Definition<R> definition) {
             PartitionKind partitionKind,
             Class<R> rowType,
             RowCodec<R> rowCodec,
+            KeyLayout keyLayout,
             int keyCount,
+            boolean hasObjectKeys,
             boolean lendable) {}
 
     /** Declares a table that functions access only in their home partition. Stored rows refer to id. */
@@ -42,10 +44,17 @@ public record Table<R extends Record>(Definition<R> definition) {
         }
         Names.requireIdentifier("table", name);
         RowCodec<R> rowCodec = Codecs.getRowCodec(rowType);
-        int keyCount = (int) Arrays.stream(rowType.getRecordComponents())
-                .filter(component -> component.isAnnotationPresent(Key.class))
-                .count();
-        return new Table<>(new Definition<>(id, name, partitionKind, rowType, rowCodec, keyCount, lendable));
+        KeyLayout layout = KeyLayout.getLayout(rowType);
+        return new Table<>(new Definition<>(
+                id,
+                name,
+                partitionKind,
+                rowType,
+                rowCodec,
+                layout,
+                layout.getKeyCount(),
+                layout.hasObjectKeys(),
+                lendable));
     }
 
     public int getId() {
@@ -71,6 +80,15 @@ public record Table<R extends Record>(Definition<R> definition) {
     /** Returns the number of {@link Key} components. */
     public int getKeyCount() {
         return definition.keyCount;
+    }
+
+    public KeyLayout getKeyLayout() {
+        return definition.keyLayout;
+    }
+
+    /** Returns whether the partition ID or a key is a String, UUID or byte[]. */
+    public boolean hasObjectKeys() {
+        return definition.hasObjectKeys;
     }
 
     public boolean isLendable() {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the function runs again once every row that it accessed is present.
  *
  * <p>Each method takes as many keys as the table has {@link Key} components, and throws IllegalArgumentException
- * otherwise. Only a scan can omit the second key.
+ * otherwise. Only a scan can omit keys. The overloads that take objects serve tables with a String, UUID or byte[] in their
+ * key. Each argument must have its component's type, and equality is exact.
  */
 public interface TransactionContext {
     /** Returns the row with this key, or null. */
@@ -23,7 +24,12 @@ public interface TransactionContext {
 
     <R extends Record> @Nullable R get(Table<R> table, long partitionId);
 
-    /** Inserts row, or replaces the row with the same key. */
+    <R extends Record> @Nullable R get(Table<R> table, Object partitionId, Object... keys);
+
+    /**
+     * Inserts row, or replaces the row with the same key. Throws IllegalStateException if another row's key has the same digests,
+     * which for two given keys has a probability of at most 2^-64.
+     */
     <R extends Record> void put(Table<R> table, R row);
 
     /** Deletes the row with this key, if there is one. */
@@ -33,10 +39,21 @@ public interface TransactionContext {
 
     void delete(Table<?> table, long partitionId);
 
-    /** Returns up to limit rows of the home partition in signed key order, starting at the given key inclusive. */
+    void delete(Table<?> table, Object partitionId, Object... keys);
+
+    /** Returns up to limit rows of the home partition in the order of their {@link Key}s, starting at the given key inclusive. */
     <R extends Record> List<R> scan(Table<R> table, long partitionId, long firstKey, long secondKey, int limit);
 
     <R extends Record> List<R> scan(Table<R> table, long partitionId, long key, int limit);
+
+    /** A null key starts at the first row: of the partition, or with the given first key. */
+    <R extends Record> List<R> scan(
+            Table<R> table, Object partitionId, @Nullable Object firstKey, @Nullable Object secondKey, int limit);
+
+    <R extends Record> List<R> scan(Table<R> table, Object partitionId, @Nullable Object key, int limit);
+
+    /** Without this overload, a call with a long partition ID and a boxed key would be ambiguous. */
+    <R extends Record> List<R> scan(Table<R> table, long partitionId, @Nullable Object key, int limit);
 
     /** Names a lendable row that the function may access later, so that one round trip borrows it with the others. */
     void prefetch(Table<?> table, long partitionId, long firstKey, long secondKey);
@@ -44,6 +61,8 @@ public interface TransactionContext {
     void prefetch(Table<?> table, long partitionId, long key);
 
     void prefetch(Table<?> table, long partitionId);
+
+    void prefetch(Table<?> table, Object partitionId, Object... keys);
 
     /**
      * Returns the shard's logged time in milliseconds since the epoch. It decreases only if the clocks of all the shard's

@@ -34,6 +34,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private final Codec<Result<V>> resultCodec;
     private final PartitionKind homeKind;
     private final ToLongFunction<A> homeSelector;
+    private final @Nullable KeySelector<A> homeKeySelector;
     private final @Nullable ToLongFunction<A> hintHasher;
     private final Priority priority;
     private final boolean internal;
@@ -62,6 +63,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.resultCodec = new ResultCodec<>(valueType, builder.rejections);
         this.homeKind = builder.homeKind;
         this.homeSelector = builder.homeSelector;
+        this.homeKeySelector = builder.homeKeySelector;
         this.hintHasher = builder.hintHasher;
         this.priority = builder.priority;
         this.internal = builder.internal;
@@ -118,6 +120,11 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return homeSelector;
     }
 
+    /** Returns the selector that {@link Builder#homeInKey} received, or null. */
+    public @Nullable KeySelector<A> getHomeKeySelector() {
+        return homeKeySelector;
+    }
+
     public long hashHomePartition(A arguments) {
         return homeKind.hashPartition(homeSelector.applyAsLong(arguments));
     }
@@ -165,6 +172,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         private Enum<?>[] rejections = {};
         private @Nullable PartitionKind homeKind;
         private @Nullable ToLongFunction<A> homeSelector;
+        private @Nullable KeySelector<A> homeKeySelector;
         private @Nullable ToLongFunction<A> hintHasher;
         private Priority priority = Priority.NORMAL;
         private boolean internal;
@@ -188,6 +196,15 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         public Builder<A, V> homeIn(PartitionKind kind, ToLongFunction<A> partitionIdSelector) {
             homeKind = kind;
             homeSelector = partitionIdSelector;
+            homeKeySelector = null;
+            return this;
+        }
+
+        /** Does the same for a partition whose ID is a String, UUID or byte[], such as {@code SignUp::email}. */
+        public Builder<A, V> homeInKey(PartitionKind kind, KeySelector<A> partitionIdSelector) {
+            homeKind = kind;
+            homeSelector = arguments -> PartitionKind.computePartitionId(partitionIdSelector.selectKey(arguments));
+            homeKeySelector = partitionIdSelector;
             return this;
         }
 

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "isolate", description = "Moves partitions to dedicated shards, and returns when they have arrived.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class IsolateCommand extends ClusterCommand {
-    private static final Pattern PARTITION_RATE = Pattern.compile("([^=]+)=([0-9]{1,18})");
+    private static final Pattern PARTITION_RATE = Pattern.compile("(.+)=([0-9]{1,18})");
 
     @Parameters(
             paramLabel = "PARTITION[=RATE]",
@@ -71,7 +71,8 @@ final class IsolateCommand extends ClusterCommand {
         if (arguments.isEmpty()) {
             throw new IllegalArgumentException("name at least one partition, such as event:42");
         }
-        boolean hasRates = arguments.stream().anyMatch(argument -> argument.contains("="));
+        boolean hasRates =
+                arguments.stream().anyMatch(argument -> !removeRate(argument).equals(argument));
         if ((undo || !hasRates) && (dryRun || force || nodeCallsPerSecond != 0)) {
             throw new IllegalArgumentException(
                     "--dry-run, --force and --node-capacity need PARTITION=RATE, and exclude --undo");
@@ -83,12 +84,15 @@ final class IsolateCommand extends ClusterCommand {
         } else {
             // The list that has announced a sale can also end it.
             movePartitions(
-                    admin,
-                    arguments.stream()
-                            .map(argument -> argument.split("=", 2)[0])
-                            .toList());
+                    admin, arguments.stream().map(IsolateCommand::removeRate).toList());
         }
         return SUCCESS;
+    }
+
+    /** A quoted partition ID can contain an equals sign. */
+    private static String removeRate(String argument) {
+        int separatorIndex = argument.indexOf('=', argument.lastIndexOf('"') + 1);
+        return separatorIndex < 0 ? argument : argument.substring(0, separatorIndex);
     }
 
     private static PartitionRate parseRate(String argument) {

@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "locate", description = "Shows the shard, the leader and the replicas of a partition.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class LocateCommand extends ClusterCommand {
-    @Parameters(paramLabel = "PARTITION", description = "A partition such as event:42.")
+    @Parameters(paramLabel = "PARTITION", description = "A partition such as event:42 or 'email:\"ana@example.com\"'.")
     private String partition;
 
     @Option(names = "--json", description = "Prints JSON.")

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One change of a table. A RESET concerns the table's rows from {@link #firstHash} through lastHash.
  *
- * @param key the row's partition ID, followed by its keys; empty for a RESET
+ * @param key the row's partition ID, followed by its keys, each a Long, String, UUID or byte[]; empty for a RESET
  * @param row null for a DELETE or a RESET
  * @param lastHash equals partitionHash, except in a RESET
  * @param timeMs the shard's time at the commit; 0 for a RESET
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Change(
         ChangeType type,
         Table<?> table,
-        List<Long> key,
+        List<Object> key,
         @Nullable Record row,
         long partitionHash,
         long lastHash,

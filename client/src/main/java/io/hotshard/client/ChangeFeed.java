@@ -73,12 +73,9 @@ public final class ChangeFeed implements AutoCloseable {
         }
         Table<?> table = Objects.requireNonNull(tablesById.get(reader.getTableId()));
         long partitionId = table.getPartitionKind().getPartitionId(hash);
-        List<Long> key = List.of(partitionId, reader.getFirstKey(), reader.getSecondKey())
-                .subList(0, 1 + table.getKeyCount());
-        Record row = type == ChangeType.DELETE
-                ? null
-                : table.getRowCodec()
-                        .decodeRow(partitionId, reader.getFirstKey(), reader.getSecondKey(), reader.getValue());
-        changes.add(new Change(type, table, key, row, hash, hash, reader.getTimeMs(), reader.getCommitId()));
+        Object[] key = table.getKeyLayout()
+                .decodeKey(partitionId, reader.getFirstKey(), reader.getSecondKey(), reader.getValue());
+        Record row = type == ChangeType.DELETE ? null : table.getRowCodec().decodeColumns(key, reader.getValue());
+        changes.add(new Change(type, table, List.of(key), row, hash, hash, reader.getTimeMs(), reader.getCommitId()));
     }
 }

@@ -187,6 +187,7 @@ final class Leader {
     void updateCatalog(Catalog catalog) {
         catalogVersion = catalog.getVersion();
         metadata.updateCatalog(catalog);
+        pipeline.getEffects().updateCatalog(catalog);
         executor.updateCatalog(catalog);
         histories.updateCatalog(catalog);
     }

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class SimulatedConsumer {
     private @Nullable String cursor;
     private UUID clusterId = new UUID(1, 1);
     private boolean hasEnded;
+    private Consumer<byte[]> chunkListener = _ -> {};
 
     SimulatedConsumer(SimulatedCluster cluster, RandomGenerator random, @Nullable ShardRange slice, boolean snapshot) {
         this.cluster = cluster;
@@ -50,6 +52,11 @@ final class SimulatedConsumer {
 
     void setClusterId(UUID newClusterId) {
         clusterId = newClusterId;
+    }
+
+    /** listener gets each stored chunk in the format of {@link ChangeReader}. */
+    void setChunkListener(Consumer<byte[]> listener) {
+        chunkListener = listener;
     }
 
     /** Starts a process from the stored cursor. A running one loses its buffer. */
@@ -84,6 +91,7 @@ final class SimulatedConsumer {
         }
         ChangeConsumer.EncodedPage page = consumer.takePage();
         page.chunks().forEach(this::storeChunk);
+        page.chunks().forEach(chunkListener);
         cursor = page.cursor();
         hasEnded = page.isLast();
         pollTimer.requestPoll();

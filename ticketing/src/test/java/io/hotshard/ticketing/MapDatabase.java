@@ -14,7 +14,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
-import io.hotshard.api.codec.RowCodec;
+import io.hotshard.api.codec.EncodedKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -139,14 +139,15 @@ final class MapDatabase extends AbstractTransactionContext {
     }
 
     @Override
-    public <R extends Record> void put(Table<R> table, R row) {
-        RowCodec<R> codec = table.getRowCodec();
+    protected ByteReader readEncodedRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        throw new AssertionError("table " + table + " has keys that are not integers");
+    }
+
+    @Override
+    protected <R extends Record> void putRow(Table<R> table, long partitionId, long firstKey, long secondKey, R row) {
         ByteWriter writer = new ByteWriter();
-        codec.encodeValue(row, writer);
-        writeRow(
-                table,
-                new RowKey(table.getId(), codec.getPartitionId(row), codec.getFirstKey(row), codec.getSecondKey(row)),
-                writer.toByteArray());
+        table.getRowCodec().encodeValue(row, writer);
+        writeRow(table, new RowKey(table.getId(), partitionId, firstKey, secondKey), writer.toByteArray());
     }
 
     @Override
@@ -156,7 +157,7 @@ final class MapDatabase extends AbstractTransactionContext {
 
     @Override
     protected <R extends Record> List<R> scanRows(
-            Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
+            Table<R> table, long partitionId, long firstKey, long secondKey, EncodedKey startKey, int limit) {
         assertEquals(homeHash, table.getPartitionKind().hashPartition(partitionId), "scan outside the home partition");
         return readRows(table, new RowKey(table.getId(), partitionId, firstKey, secondKey), partitionId, limit);
     }

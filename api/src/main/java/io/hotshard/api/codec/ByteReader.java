@@ -2,6 +2,7 @@ package io.hotshard.api.codec;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** Reads the encodings of {@link ByteWriter}. Malformed input throws {@link MalformedDataException}. */
 public final class ByteReader {
@@ -145,6 +146,10 @@ public final class ByteReader {
 
     public double readDouble() {
         return Double.longBitsToDouble(readLong());
+    }
+
+    public UUID readUuid() {
+        return new UUID(readLong(), readLong());
     }
 
     /** Reads a variable-width integer from 0 to Integer.MAX_VALUE. */

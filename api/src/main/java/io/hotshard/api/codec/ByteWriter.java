@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** A growable output buffer. Fixed-width integers are little-endian; variable-width ones are LEB128. */
 public final class ByteWriter {
@@ -180,6 +181,11 @@ public final class ByteWriter {
 
     public void writeDouble(double value) {
         writeLong(Double.doubleToLongBits(value));
+    }
+
+    public void writeUuid(UUID value) {
+        writeLong(value.getMostSignificantBits());
+        writeLong(value.getLeastSignificantBits());
     }
 
     public void writeBytes(byte[] source) {

@@ -1,9 +1,12 @@
 package io.hotshard.api.codec;
 
+import static org.objectweb.asm.Opcodes.AALOAD;
+import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
@@ -48,6 +51,7 @@ import org.objectweb.asm.Type;
 final class CodecGenerator {
     private static final List<String> KEY_GETTER_NAMES = List.of("getPartitionId", "getFirstKey", "getSecondKey");
     private static final int WRITER_SLOT = 2;
+    private static final int KEY_ARRAY_SLOT = 1;
     private static final String CODEC_DESCRIPTOR = Type.getDescriptor(Codec.class);
 
     private final RecordSchema schema;
@@ -84,14 +88,22 @@ final class CodecGenerator {
         return generator.defineClass();
     }
 
-    /** Returns the (RecordSchema, Mode) constructor of a {@link RowCodec}. */
+    /**
+     * Returns the (RecordSchema, Mode) constructor of a {@link RowCodec}. If a key is an object, {@link ObjectKeyRowCodec} must supply the
+     * methods that take or return integer keys.
+     */
     static Constructor<?> generateRowCodec(RecordSchema schema) {
-        CodecGenerator generator = new CodecGenerator(schema, RowKeys.findKeyComponents(schema), RowCodec.class);
+        KeyLayout layout = KeyLayout.getLayout(schema.recordType());
+        CodecGenerator generator = new CodecGenerator(schema, layout.getComponents(), RowCodec.class);
         generator.generateEncoder("encodeValue");
         generator.generateCopier("copyRow", schema.hasArrays());
-        generator.generateDecoder("decodeRow", getKeySlot(3), long.class, long.class, long.class, ByteReader.class);
-        for (int keyIndex = 0; keyIndex < KEY_GETTER_NAMES.size(); keyIndex++) {
-            generator.generateKeyGetter(keyIndex);
+        generator.generateKeyArrayGetter();
+        generator.generateDecoder("decodeColumns", KEY_ARRAY_SLOT + 1, Object[].class, ByteReader.class);
+        if (!layout.hasObjectKeys()) {
+            generator.generateDecoder("decodeRow", getKeySlot(3), long.class, long.class, long.class, ByteReader.class);
+            for (int keyIndex = 0; keyIndex < KEY_GETTER_NAMES.size(); keyIndex++) {
+                generator.generateKeyGetter(keyIndex);
+            }
         }
         return generator.defineClass();
     }
@@ -133,6 +145,23 @@ final class CodecGenerator {
             emitFieldReadAsLong(code, keyComponents.get(keyIndex));
         }
         endMethod(code, LRETURN);
+    }
+
+    private void generateKeyArrayGetter() {
+        MethodVisitor code = beginMethod("getKey", Object[].class, Object.class);
+        code.visitLdcInsn(keyComponents.size());
+        code.visitTypeInsn(ANEWARRAY, Type.getInternalName(Object.class));
+        for (int keyIndex = 0; keyIndex < keyComponents.size(); keyIndex++) {
+            Component component = keyComponents.get(keyIndex);
+            code.visitInsn(DUP);
+            code.visitLdcInsn(keyIndex);
+            emitFieldReadAsLong(code, component);
+            if (isInteger(component)) {
+                emitStaticCall(code, Long.class, "valueOf", Long.class, long.class);
+            }
+            code.visitInsn(AASTORE);
+        }
+        endMethod(code, ARETURN);
     }
 
     private void generateMeasurer() {
@@ -328,7 +357,12 @@ final class CodecGenerator {
         code.visitTypeInsn(NEW, recordName);
         code.visitInsn(DUP);
         for (int index = 0; index < schema.components().size(); index++) {
-            emitComponentRead(code, index, readerSlot);
+            int keyIndex = findKeyIndex(index);
+            if (keyIndex >= 0) {
+                emitKeyRead(code, keyIndex, parameterTypes[0] == Object[].class);
+            } else {
+                emitComponentRead(code, index, readerSlot);
+            }
         }
         code.visitVarInsn(ALOAD, 0);
         code.visitVarInsn(ALOAD, readerSlot);
@@ -337,16 +371,29 @@ final class CodecGenerator {
         endMethod(code, ARETURN);
     }
 
+    private void emitKeyRead(MethodVisitor code, int keyIndex, boolean isInArray) {
+        Component component = keyComponents.get(keyIndex);
+        Class<?> javaType = component.type().javaType();
+        if (isInArray) {
+            code.visitVarInsn(ALOAD, KEY_ARRAY_SLOT);
+            code.visitLdcInsn(keyIndex);
+            code.visitInsn(AALOAD);
+            code.visitTypeInsn(CHECKCAST, Type.getInternalName(isInteger(component) ? Long.class : javaType));
+            if (isInteger(component)) {
+                emitCall(code, Long.class, "longValue", long.class);
+            }
+        } else {
+            code.visitVarInsn(LLOAD, getKeySlot(keyIndex));
+        }
+        if (javaType == int.class) {
+            code.visitInsn(L2I);
+        }
+    }
+
     private void emitComponentRead(MethodVisitor code, int index, int readerSlot) {
         Component component = schema.components().get(index);
         Class<?> javaType = component.type().javaType();
-        int keyIndex = findKeyIndex(index);
-        if (keyIndex >= 0) {
-            code.visitVarInsn(LLOAD, getKeySlot(keyIndex));
-            if (javaType == int.class) {
-                code.visitInsn(L2I);
-            }
-        } else if (javaType.isPrimitive()) {
+        if (javaType.isPrimitive()) {
             emitComponentReader(code, index, readerSlot);
             emitCall(code, ByteReader.class, "read".concat(getEncodingName(component)), javaType);
         } else {

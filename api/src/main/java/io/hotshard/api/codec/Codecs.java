@@ -8,7 +8,7 @@ import java.lang.reflect.Constructor;
 /**
  * Generates the codecs of records. A record is encoded as its components in declaration order, with no tags.
  *
- * <p>A component is a boolean, int, long, double (or their boxed types), String, enum, byte[], int[], long[], nested
+ * <p>A component is a boolean, int, long, double (or their boxed types), String, UUID, enum, byte[], int[], long[], nested
  * record or List of these; JSpecify's {@code @Nullable} makes it optional. Any other declaration causes an
  * IllegalArgumentException, as does encoding null in a required component.
  *
@@ -35,7 +35,9 @@ public final class Codecs {
             ColumnLayout layout = schema.hasNestedSince()
                     ? ValueSchema.describeRowValue(rowType).layout()
                     : null;
-            return layout == null ? codec : new ColumnRowCodec<>(schema, codec, layout);
+            RowCodec<?> columnCodec = layout == null ? codec : new ColumnRowCodec<>(schema, codec, layout);
+            KeyLayout keyLayout = KeyLayout.getLayout(rowType);
+            return keyLayout.hasObjectKeys() ? new ObjectKeyRowCodec<>(schema, columnCodec, keyLayout) : columnCodec;
         }
     };
 

@@ -10,6 +10,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The validated components of a record, from which its binary and JSON forms are derived. */
@@ -24,6 +25,7 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
             Map.entry(double.class, Kind.DOUBLE),
             Map.entry(Double.class, Kind.DOUBLE),
             Map.entry(String.class, Kind.STRING),
+            Map.entry(UUID.class, Kind.UUID),
             Map.entry(byte[].class, Kind.BYTE_ARRAY),
             Map.entry(int[].class, Kind.INT_ARRAY),
             Map.entry(long[].class, Kind.LONG_ARRAY));

@@ -16,11 +16,17 @@ public abstract class RowCodec<R> extends GeneratedCodec {
 
     public abstract long getSecondKey(R row);
 
-    /** Writes the components of row that are not part of its key. */
+    /** Returns the partition ID and then the keys of row, with each integer as a Long. */
+    public abstract Object[] getKey(R row);
+
+    /** Writes the {@link OriginalKeys} of row, if it has any, and the components that are not part of its key. */
     public abstract void encodeValue(R row, ByteWriter writer);
 
     /** Decodes one row, whose value extends to the end of reader. */
     public abstract R decodeRow(long partitionId, long firstKey, long secondKey, ByteReader reader);
+
+    /** Decodes a row with the result of {@link KeyLayout#decodeKey}, which has advanced reader. */
+    public abstract R decodeColumns(Object[] key, ByteReader reader);
 
     /** Returns what {@link Codec#measureMaxBytes} does. */
     public abstract long measureMaxBytes(R row);

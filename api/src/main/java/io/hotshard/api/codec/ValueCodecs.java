@@ -5,6 +5,7 @@ import io.hotshard.api.codec.GeneratedCodec.Mode;
 import io.hotshard.api.codec.RecordSchema.Component;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The codecs of components that are objects. Each reads exactly the bytes that it wrote, and at least one. */
@@ -20,6 +21,7 @@ final class ValueCodecs {
         Codec<?> codec = switch (type.kind()) {
             case BOOLEAN, INT, LONG, DOUBLE -> new BoxedCodec(type.javaType());
             case STRING -> new StringCodec();
+            case UUID -> new UuidCodec();
             case BYTE_ARRAY -> new ByteArrayCodec();
             case INT_ARRAY -> new IntArrayCodec();
             case LONG_ARRAY -> new LongArrayCodec();
@@ -119,6 +121,28 @@ final class ValueCodecs {
                 index += Character.charCount(codePoint);
             }
             return Utf8.canEncode(text) ? byteCount : UNMEASURABLE;
+        }
+    }
+
+    private static final class UuidCodec implements Codec<UUID> {
+        @Override
+        public void encode(UUID value, ByteWriter writer) {
+            writer.writeUuid(value);
+        }
+
+        @Override
+        public UUID decode(ByteReader reader) {
+            return reader.readUuid();
+        }
+
+        @Override
+        public long measureMaxBytes(UUID value) {
+            return 2 * Long.BYTES;
+        }
+
+        @Override
+        public boolean hasSameMaxBytes(UUID value, UUID measuredValue) {
+            return true;
         }
     }
 

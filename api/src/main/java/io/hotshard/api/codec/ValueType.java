@@ -21,7 +21,8 @@ public record ValueType(
         LONG_ARRAY,
         ENUM,
         LIST,
-        RECORD
+        RECORD,
+        UUID
     }
 
     /** Returns the element type of the innermost list, or this type if it is no list. */
@@ -34,7 +35,7 @@ public record ValueType(
         return switch (kind) {
             case BYTE_ARRAY, INT_ARRAY, LONG_ARRAY, LIST -> true;
             case RECORD -> RecordSchema.getSchema(javaType).isMutable();
-            case BOOLEAN, INT, LONG, DOUBLE, STRING, ENUM -> false;
+            case BOOLEAN, INT, LONG, DOUBLE, STRING, UUID, ENUM -> false;
         };
     }
 

@@ -88,7 +88,13 @@ public record FunctionSignature(
             }
             parent = parent.children().get(componentIndex);
         }
-        return homeKind.hashPartition(arguments.readSignedVarLong());
+        return homeKind.hashPartition(
+                switch (parent.kind()) {
+                    case STRING -> PartitionKind.computePartitionId(arguments.readString());
+                    case UUID -> PartitionKind.computePartitionId(arguments.readUuid());
+                    case BYTE_ARRAY -> PartitionKind.computePartitionId(arguments.readSizedBytes());
+                    default -> arguments.readSignedVarLong();
+                });
     }
 
     /** A version whose schema has no home can lack the component. */

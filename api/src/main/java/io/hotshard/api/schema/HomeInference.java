@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -25,6 +27,8 @@ import org.objectweb.asm.Type;
  */
 public final class HomeInference {
     private static final int MAX_CALL_DEPTH = 8;
+    private static final Set<Class<?>> PARTITION_ID_TYPES =
+            Set.of(int.class, long.class, Integer.class, Long.class, String.class, UUID.class, byte[].class);
 
     /** A class loader that defines other bytecode than its resources hold. */
     public interface RewritingLoader {
@@ -45,7 +49,7 @@ public final class HomeInference {
     }
 
     static HomeRule inferHome(TransactionFunction<?, ?> function) {
-        Object selector = function.getHomeSelector();
+        Object selector = Objects.requireNonNullElse(function.getHomeKeySelector(), function.getHomeSelector());
         SerializedLambda lambda = describeLambda(selector);
         if (lambda == null || lambda.getCapturedArgCount() > 0) {
             return HomeRule.COMPUTED;
@@ -63,6 +67,10 @@ public final class HomeInference {
             return HomeRule.COMPUTED;
         }
         Value result = popValue(stack);
+        if (result instanceof ComponentValue component && !PARTITION_ID_TYPES.contains(component.type())) {
+            throw new IllegalArgumentException("the home partition ID of function " + function + " has the type "
+                    + component.type().getSimpleName() + ", which is not an integer, String, UUID or byte[]");
+        }
         return result instanceof ComponentValue component
                 ? new HomeRule.Argument(component.path())
                 : new HomeRule.Constant(((ConstantValue) result).number());

@@ -6,7 +6,7 @@ import java.util.List;
 public sealed interface HomeRule {
     HomeRule COMPUTED = new Computed();
 
-    /** A required int or long component. path names the nested records that lead to it, and then the component. */
+    /** A required component of a key type. path names the nested records that lead to it, and then the component. */
     record Argument(List<String> path) implements HomeRule {
         private static final String PREFIX = "argument ";
 

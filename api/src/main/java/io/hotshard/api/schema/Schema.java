@@ -6,6 +6,7 @@ import io.hotshard.api.PartitionId;
 import io.hotshard.api.RevisedApplication;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.KeyLayout;
 import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.RecordSchema.Component;
 import io.hotshard.api.codec.ValueType;
@@ -13,14 +14,27 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything about an application on which stored bytes and clients depend. Java class names are not part of it. */
 public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
-    /** keys starts with the partition ID. */
+    /** keys starts with the partition ID. Each is a type and a name, such as "String email". */
     public record TableSchema(
-            int id, String name, String partitionKind, boolean lendable, List<String> keys, List<Field> fields) {}
+            int id, String name, String partitionKind, boolean lendable, List<String> keys, List<Field> fields) {
+        /** Returns what {@link KeyLayout#hasOriginals} does. */
+        public boolean hasOriginalKeys() {
+            return IntStream.range(0, keys.size())
+                    .anyMatch(index -> KeyLayout.isDigest(parseKeyKind(keys.get(index)), index, keys.size()));
+        }
+
+        private static ValueType.Kind parseKeyKind(String typeAndName) {
+            String type = typeAndName.substring(0, typeAndName.indexOf(' '));
+            return type.equals("byte[]")
+                    ? ValueType.Kind.BYTE_ARRAY
+                    : ValueType.Kind.valueOf(type.toUpperCase(Locale.ROOT));
+        }
+    }
 
     /**
      * One version of a function.
@@ -118,18 +132,13 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
     }
 
     public static TableSchema describeTable(Table<?> table) {
-        List<Component> components = RecordSchema.getSchema(table.getRowType()).components();
-        List<Component> keys = Stream.of(PartitionId.class, Key.class)
-                .flatMap(annotation -> components.stream()
-                        .filter(component -> component.declaration().isAnnotationPresent(annotation)))
-                .toList();
         return new TableSchema(
                 table.getId(),
                 table.getName(),
                 table.getPartitionKind().getName(),
                 table.isLendable(),
-                keys.stream()
-                        .map(key -> key.type().javaType() + " " + key.getName())
+                table.getKeyLayout().getComponents().stream()
+                        .map(key -> key.type().javaType().getSimpleName() + " " + key.getName())
                         .toList(),
                 describeValueFields(table.getRowType()));
     }

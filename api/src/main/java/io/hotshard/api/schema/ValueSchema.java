@@ -94,6 +94,7 @@ public record ValueSchema(
             case BOOLEAN -> input.readBoolean();
             case INT, LONG, ENUM -> input.readVarLong();
             case DOUBLE -> input.readDouble();
+            case UUID -> input.readUuid();
             case STRING, BYTE_ARRAY -> input.skipBytes(input.readLength());
             case INT_ARRAY -> skipElements(input, input::readVarLong);
             case LONG_ARRAY -> skipElements(input, input::readLong);

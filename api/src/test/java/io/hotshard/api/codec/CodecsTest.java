@@ -342,16 +342,19 @@ class CodecsTest {
         record IntPartition(@PartitionId int id) {}
         record TwoPartitions(
                 @PartitionId long first, @PartitionId long second) {}
-        record TextKey(@PartitionId long id, @Key String name) {}
+        record DoubleKey(@PartitionId long id, @Key double name) {}
+        record OptionalKey(
+                @PartitionId long id, @Key @Nullable String name) {}
         record ThreeKeys(
                 @PartitionId long id,
                 @Key int first,
                 @Key int second,
                 @Key int third) {}
+        assertErrorNames("OptionalKey.name has both", () -> Codecs.getRowCodec(OptionalKey.class));
         assertErrorNames("Point has no @PartitionId", () -> Codecs.getRowCodec(Point.class));
         assertErrorNames("IntPartition.id", () -> Codecs.getRowCodec(IntPartition.class));
         assertErrorNames("TwoPartitions.second", () -> Codecs.getRowCodec(TwoPartitions.class));
-        assertErrorNames("TextKey.name", () -> Codecs.getRowCodec(TextKey.class));
+        assertErrorNames("DoubleKey.name", () -> Codecs.getRowCodec(DoubleKey.class));
         assertErrorNames("ThreeKeys.third", () -> Codecs.getRowCodec(ThreeKeys.class));
     }
 

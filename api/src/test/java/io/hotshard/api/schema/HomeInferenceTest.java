@@ -2,9 +2,11 @@ package io.hotshard.api.schema;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Empty;
+import io.hotshard.api.KeySelector;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.PartitionSelector;
 import io.hotshard.api.Result;
@@ -13,6 +15,8 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,12 @@ final class HomeInferenceTest {
 
         long getAccountNumber() {
             return account.number();
+        }
+    }
+
+    record Keys(@Nullable UUID optionalId, UUID fanId, String email, byte[] token, String strippedName, Long number) {
+        Keys {
+            strippedName = strippedName.strip();
         }
     }
 
@@ -223,17 +233,50 @@ final class HomeInferenceTest {
         }
     }
 
+    @Test
+    void declaresAHomeThatIsAnUnchangedStringUuidOrArray() {
+        Keys keys = new Keys(null, UUID.randomUUID(), "é@example.com", new byte[] {-1}, "Name", 7L);
+        Map<String, KeySelector<Keys>> selectorsByHome = Map.of(
+                "argument fanId", Keys::fanId,
+                "argument email", arguments -> arguments.email(),
+                "argument token", Keys::token,
+                "argument number", Keys::number);
+
+        selectorsByHome.forEach(
+                (expectedHome, selector) -> assertDeclared(expectedHome, defineKeyFunction(selector), keys));
+        for (KeySelector<Keys> selector : List.<KeySelector<Keys>>of(
+                Keys::optionalId,
+                Keys::strippedName,
+                arguments -> arguments.email().strip(),
+                arguments -> "constant")) {
+            assertEquals(HomeRule.COMPUTED, HomeInference.inferHome(defineKeyFunction(selector)));
+        }
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> HomeInference.inferHome(defineKeyFunction(arguments -> arguments)));
+    }
+
+    private static TransactionFunction<Keys, Empty> defineKeyFunction(KeySelector<Keys> selector) {
+        return TransactionFunction.define("function", Keys.class, Empty.class)
+                .homeInKey(PartitionKind.define("kind"), selector)
+                .writes((context, arguments) -> Result.ok());
+    }
+
     private static void assertDeclared(String expectedHome, PartitionSelector<Order> selector) {
-        TransactionFunction<Order, Empty> function = defineFunction(Order.class, selector);
+        assertDeclared(expectedHome, defineFunction(Order.class, selector), ORDER);
+    }
+
+    private static <A extends Record> void assertDeclared(
+            String expectedHome, TransactionFunction<A, Empty> function, A value) {
         FunctionSignature signature = FunctionSignature.mergeDeclarations(
                 function,
                 Schema.describeDeclarations(List.of(), List.of(function), null).functions());
         ByteWriter arguments = new ByteWriter();
-        function.getArgumentCodec().encode(ORDER, arguments);
+        function.getArgumentCodec().encode(value, arguments);
 
         assertEquals(expectedHome, signature.home().toString());
         assertEquals(
-                function.hashHomePartition(ORDER), signature.hashDeclaredHome(new ByteReader(arguments.toByteArray())));
+                function.hashHomePartition(value), signature.hashDeclaredHome(new ByteReader(arguments.toByteArray())));
     }
 
     private static <A extends Record> void assertComputed(Class<A> argumentType, PartitionSelector<A> selector) {

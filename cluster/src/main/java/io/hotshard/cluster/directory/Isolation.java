@@ -1,8 +1,6 @@
 package io.hotshard.cluster.directory;
 
-import io.hotshard.api.PartitionKind;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import io.hotshard.protocol.json.PartitionName;
 
 /**
  * The decision to keep a partition on a dedicated shard.
@@ -12,7 +10,12 @@ import java.util.regex.Pattern;
  * @param callsPerSecond the expected peak, or 0 if the partition has its shard to itself
  */
 public record Isolation(String partition, boolean automatic, long callsPerSecond) {
-    private static final Pattern PARTITION = Pattern.compile("(\\w{1,100}):(-?[0-9]{1,19})");
+    /** Replaces a quoted ID with its digest, by which the leaders report the partition's load. */
+    public Isolation {
+        if (partition.endsWith("\"")) {
+            partition = PartitionName.parse(partition).formatWithInteger();
+        }
+    }
 
     public Isolation(String partition, boolean automatic) {
         this(partition, automatic, 0);
@@ -20,11 +23,7 @@ public record Isolation(String partition, boolean automatic, long callsPerSecond
 
     /** Returns the hash of a partition such as event:42, or throws IllegalArgumentException. */
     public static long hashPartition(String partition) {
-        Matcher matcher = PARTITION.matcher(partition);
-        if (!matcher.matches()) {
-            throw new IllegalArgumentException("partition '" + partition + "' is not KIND:ID, such as event:42");
-        }
-        return PartitionKind.define(matcher.group(1)).hashPartition(Long.parseLong(matcher.group(2)));
+        return PartitionName.parse(partition).getHash();
     }
 
     boolean hasValidPartition() {

@@ -156,9 +156,15 @@ final class PageBuilder implements EffectSink {
 
     @Override
     public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        deleteRow(partitionHash, tableId, firstKey, secondKey, NO_VALUE, 0, 0);
+    }
+
+    @Override
+    public void deleteRow(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
         if (isDelivered(partitionHash, tableId)) {
             changes.writeKey(ChangeType.DELETE, partitionHash, tableId, firstKey, secondKey);
-            changes.writeValue(NO_VALUE, 0, 0);
+            changes.writeValue(value, offset, length);
         }
     }
 

@@ -79,11 +79,17 @@ public final class BatchFormat implements EffectSink {
 
     @Override
     public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        deleteRow(partitionHash, tableId, firstKey, secondKey, NO_VALUE, 0, 0);
+    }
+
+    @Override
+    public void deleteRow(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
         writeEffect(
                 scratchEffect
                         .setKey(partitionHash, tableId, firstKey, secondKey)
-                        .setValue(DELETE, 0, 0),
-                NO_VALUE);
+                        .setValue(DELETE, offset, length),
+                value);
     }
 
     @Override
@@ -183,7 +189,15 @@ public final class BatchFormat implements EffectSink {
             switch (effect.type) {
                 case RESULT ->
                     sink.addResult(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
-                case DELETE -> sink.deleteRow(hash, effect.tableId, effect.firstKey, effect.secondKey);
+                case DELETE ->
+                    sink.deleteRow(
+                            hash,
+                            effect.tableId,
+                            effect.firstKey,
+                            effect.secondKey,
+                            batch,
+                            effect.offset,
+                            effect.length);
                 default ->
                     sink.putRow(
                             hash,

@@ -1,5 +1,6 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.key.RowKey;
@@ -22,6 +23,7 @@ public final class EffectWriter implements EffectSink {
     private final BatchFormat batch = new BatchFormat();
     private final HotPuts hotPuts = new HotPuts();
     private final Effect scratchPut = new Effect();
+    private final OriginalKeyReader originalKeys;
     private UndoLog undoLog;
     private @Nullable RangeCopy rangeCopy;
 
@@ -31,6 +33,11 @@ public final class EffectWriter implements EffectSink {
         this.rows = rows;
         this.results = results;
         this.undoLog = new UndoLog(rows);
+        this.originalKeys = new OriginalKeyReader(rows);
+    }
+
+    public void updateCatalog(Catalog catalog) {
+        originalKeys.updateCatalog(catalog);
     }
 
     /** Returns the rows for reading. They include uncommitted changes. */
@@ -57,6 +64,9 @@ public final class EffectWriter implements EffectSink {
 
     /** Applies a PUT whose value is in values. Passing one object is cheaper than saving its fields around each call. */
     public void putRow(Effect put, byte[] values) {
+        if (originalKeys.isDeclared(put.tableId)) {
+            deleteCollidingRow(put, values);
+        }
         if (rangeCopy != null && isInRange(rangeCopy.range(), put.partitionHash, put.tableId, values, put.offset)) {
             rangeCopy
                     .sink()
@@ -86,6 +96,13 @@ public final class EffectWriter implements EffectSink {
         }
     }
 
+    /** A write set or a loan merges the deletion of a row with the insertion of one that has its digests. The feed needs both. */
+    private void deleteCollidingRow(Effect put, byte[] values) {
+        if (originalKeys.replacesOtherRow(put, values)) {
+            deleteRow(put.partitionHash, put.tableId, put.firstKey, put.secondKey);
+        }
+    }
+
     private void logReplacement(Effect put, byte[] values, int previousLength) {
         HotPuts.Put hotPut = hotPuts.recordPut(put.partitionHash, put.tableId, put.firstKey, put.secondKey);
         if (hotPut != null && hotPut.length == put.length) {
@@ -106,13 +123,14 @@ public final class EffectWriter implements EffectSink {
         if (rangeCopy != null) {
             copyDeletion(rangeCopy, partitionHash, tableId, firstKey, secondKey);
         }
+        byte[] originals = originalKeys.readOriginals(partitionHash, tableId, firstKey, secondKey);
         int previousLength = rows.delete(partitionHash, tableId, firstKey, secondKey, undoLog.getValueOutput());
         if (previousLength == RowStore.ABSENT) {
             return;
         }
         undoLog.addRow(previousLength);
         hotPuts.removeRow(partitionHash, tableId, firstKey, secondKey);
-        batch.deleteRow(partitionHash, tableId, firstKey, secondKey);
+        batch.deleteRow(partitionHash, tableId, firstKey, secondKey, originals, 0, originals.length);
     }
 
     private void copyDeletion(RangeCopy copy, long partitionHash, int tableId, long firstKey, long secondKey) {
@@ -168,6 +186,7 @@ public final class EffectWriter implements EffectSink {
     void trimBuffers(int maxBatchBytes, int maxUndoBytes) {
         batch.trimBuffer(maxBatchBytes);
         undoLog.trimBuffer(maxUndoBytes);
+        originalKeys.trimBuffer(maxUndoBytes);
     }
 
     /** Returns the open batch's effects and starts the next batch. */

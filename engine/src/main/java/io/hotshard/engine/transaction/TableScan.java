@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Merges the stored rows of one table and partition with a transaction's writes to them. */
 final class TableScan<R> implements RowStore.RowVisitor {
     interface StoredRowReader<R> {
+        /** Returns null to skip the row. */
+        @Nullable
         R readRow(long firstKey, long secondKey, byte[] value, int length);
     }
 
@@ -55,7 +57,7 @@ final class TableScan<R> implements RowStore.RowVisitor {
     public boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
         monitor.recordStep();
         if (!addWritesThrough(firstKey, secondKey) && found.size() < limit) {
-            found.add(storedRowReader.readRow(firstKey, secondKey, value, length));
+            addRow(storedRowReader.readRow(firstKey, secondKey, value, length));
         }
         return found.size() < limit;
     }
@@ -70,11 +72,14 @@ final class TableScan<R> implements RowStore.RowVisitor {
             }
             isKeyWritten = write.firstKey == firstKey && write.secondKey == secondKey;
             monitor.recordStep();
-            R row = writeReader.apply(write);
-            if (row != null) {
-                found.add(row);
-            }
+            addRow(writeReader.apply(write));
         }
         return isKeyWritten;
+    }
+
+    private void addRow(@Nullable R row) {
+        if (row != null) {
+            found.add(row);
+        }
     }
 }

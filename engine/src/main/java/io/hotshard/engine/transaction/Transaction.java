@@ -9,6 +9,7 @@ import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.EncodedKey;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -137,11 +138,18 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     @Override
-    public <R extends Record> void put(Table<R> table, R row) {
+    protected @Nullable ByteReader readEncodedRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        RowAccess access = table.isLendable()
+                ? accessLendableRow(table, partitionId, firstKey, secondKey)
+                : findAccess(table, partitionId, firstKey, secondKey);
+        return access != null
+                ? readValue(access)
+                : readStoredValue(resolvePartition(table, partitionId), table.getId(), firstKey, secondKey);
+    }
+
+    @Override
+    protected <R extends Record> void putRow(Table<R> table, long partitionId, long firstKey, long secondKey, R row) {
         RowCodec<R> codec = table.getRowCodec();
-        long partitionId = codec.getPartitionId(row);
-        long firstKey = codec.getFirstKey(row);
-        long secondKey = codec.getSecondKey(row);
         RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
         if (entry == null || readOnly || bypassesCache || !rowCache.tryReplaceRow(entry, codec, row)) {
             int offset = values.getLength();
@@ -249,7 +257,12 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     protected <R extends Record> List<R> scanRows(
-            Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
+            Table<R> table,
+            long partitionId,
+            long firstKey,
+            long secondKey,
+            @Nullable EncodedKey encodedStartKey,
+            int limit) {
         long partitionHash = resolvePartition(table, partitionId);
         requireHome(table, partitionHash, partitionId);
         if (limit < 1) {
@@ -263,13 +276,18 @@ public final class Transaction extends AbstractTransactionContext {
                 startKey,
                 Math.min(limit, Limits.MAX_SCANNED_ROWS + 1),
                 monitor,
-                write -> decodeRow(table, partitionId, write.firstKey, write.secondKey, readValue(write)),
+                write -> isInOtherPartition(encodedStartKey, readValue(write))
+                        ? null
+                        : decodeRow(table, partitionId, write.firstKey, write.secondKey, readValue(write)),
                 (rowFirstKey, rowSecondKey, value, length) -> {
+                    if (isInOtherPartition(encodedStartKey, valueReader.wrap(value, 0, length))) {
+                        return null;
+                    }
                     RowCache.Entry entry = rowCache.findEntry(table, partitionId, rowFirstKey, rowSecondKey);
                     return entry != null
                             ? RowCache.readRow(table, entry)
-                            : Objects.requireNonNull(decodeRow(
-                                    table, partitionId, rowFirstKey, rowSecondKey, valueReader.wrap(value, 0, length)));
+                            : decodeRow(
+                                    table, partitionId, rowFirstKey, rowSecondKey, valueReader.wrap(value, 0, length));
                 });
         scannedRowCount += found.size();
         if (scannedRowCount > Limits.MAX_SCANNED_ROWS) {
@@ -290,6 +308,10 @@ public final class Transaction extends AbstractTransactionContext {
                             : startKey.getTableEnd());
         }
         return Collections.unmodifiableList(found);
+    }
+
+    private static boolean isInOtherPartition(@Nullable EncodedKey key, @Nullable ByteReader value) {
+        return key != null && value != null && key.collidesWithPartition(value);
     }
 
     @Override

@@ -10,6 +10,8 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.KeyLayout;
+import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.schema.ColumnLayout;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.api.schema.ValueSchema;
@@ -31,14 +33,13 @@ public final class ChangeJsonWriter {
     /** Decodes as the default of any appended component. */
     private static final byte[] DEFAULT_VALUE = new byte[64 * 1024];
 
-    private static final ByteReader NO_VALUE = new ByteReader(new byte[0]);
-
     /** keyIndex is 0 for the partition ID, and -1 for a part of the value. */
     private record Column(SerializableString name, ValueSchema schema, int keyIndex) {}
 
     private record Layout(
             SerializableString tableName,
             PartitionKind partitionKind,
+            KeyLayout keyLayout,
             List<Column> keys,
             List<Column> columns,
             ValueSchema value) {}
@@ -69,8 +70,8 @@ public final class ChangeJsonWriter {
 
     /** Sets the declaration by which the later changes of a table are decoded. history has the constants that a rollback has withdrawn. */
     public void setTable(Table<?> table, List<Schema> history) {
-        List<String> keyNames = Schema.describeTable(table).keys().stream()
-                .map(typeAndName -> typeAndName.substring(typeAndName.indexOf(' ') + 1))
+        List<String> keyNames = table.getKeyLayout().getComponents().stream()
+                .map(RecordSchema.Component::getName)
                 .toList();
         List<Column> columns = ValueSchema.describeRow(table, history).children().stream()
                 .map(schema -> new Column(new SerializedString(schema.name()), schema, keyNames.indexOf(schema.name())))
@@ -78,6 +79,7 @@ public final class ChangeJsonWriter {
         layoutsByTableId[table.getId()] = new Layout(
                 new SerializedString(table.getName()),
                 table.getPartitionKind(),
+                table.getKeyLayout(),
                 columns.stream().filter(column -> column.keyIndex >= 0).toList(),
                 columns,
                 ValueSchema.describeRowValue(table.getRowType()));
@@ -113,17 +115,15 @@ public final class ChangeJsonWriter {
 
     private void writeRowFields(ChangeReader change, Layout layout) throws IOException {
         long partitionId = layout.partitionKind.getPartitionId(change.getPartitionHash());
+        ByteReader value = change.getValue();
+        Object[] key = layout.keyLayout.decodeKey(partitionId, change.getFirstKey(), change.getSecondKey(), value);
         output.writeFieldName(TABLE);
         output.writeString(layout.tableName);
         output.writeFieldName(KEY);
-        writeColumns(layout.keys, partitionId, change, NO_VALUE);
+        writeColumns(layout.keys, key, value);
         if (change.getType() != ChangeType.DELETE) {
             output.writeFieldName(ROW);
-            writeColumns(
-                    layout.columns,
-                    partitionId,
-                    change,
-                    layout.value.openInline(change.getValue(), ColumnLayout.Usage.ROW));
+            writeColumns(layout.columns, key, layout.value.openInline(value, ColumnLayout.Usage.ROW));
         }
         writeHash(PARTITION_HASH, change.getPartitionHash());
         output.writeFieldName(TIME_MS);
@@ -141,26 +141,28 @@ public final class ChangeJsonWriter {
         }
     }
 
-    private void writeColumns(List<Column> columns, long partitionId, ChangeReader change, ByteReader value)
-            throws IOException {
+    private void writeColumns(List<Column> columns, Object[] key, ByteReader value) throws IOException {
         output.writeStartObject();
         for (Column column : columns) {
-            switch (column.keyIndex) {
-                case 0 -> writeKey(column, partitionId);
-                case 1 -> writeKey(column, change.getFirstKey());
-                case 2 -> writeKey(column, change.getSecondKey());
-                default -> copyComponent(column, value);
+            if (column.keyIndex >= 0) {
+                writeKey(column, key[column.keyIndex]);
+            } else {
+                copyComponent(column, value);
             }
         }
         output.writeEndObject();
     }
 
-    private void writeKey(Column column, long key) throws IOException {
+    private void writeKey(Column column, Object key) throws IOException {
         output.writeFieldName(column.name);
         if (column.schema.opaqueId()) {
-            output.writeString(OpaqueIds.formatId(key));
+            output.writeString(OpaqueIds.formatId((Long) key));
+        } else if (key instanceof Long number) {
+            quotingOutput.writeNumber(number.longValue());
+        } else if (key instanceof byte[] bytes) {
+            output.writeBinary(bytes);
         } else {
-            quotingOutput.writeNumber(key);
+            output.writeString(key.toString());
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
@@ -24,6 +25,9 @@ import java.util.regex.Pattern;
  */
 final class JsonTranscoder {
     private static final Pattern DECIMAL_INTEGER = Pattern.compile("-?[0-9]+");
+
+    /** UUID.fromString also accepts shorter groups and signs. */
+    private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     /** JSON has no such numbers, so Jackson writes them as strings. */
     private static final Set<String> NON_FINITE_NUMBERS = Set.of("NaN", "Infinity", "-Infinity");
@@ -119,6 +123,7 @@ final class JsonTranscoder {
             case LONG -> output.writeSignedVarLong(schema.opaqueId() ? OpaqueIds.parseId(readString()) : readLong());
             case DOUBLE -> output.writeDouble(readDouble());
             case STRING -> output.writeString(readString());
+            case UUID -> output.writeUuid(readUuid());
             case BYTE_ARRAY -> output.writeSizedBytes(readBase64());
             case ENUM -> output.writeVarLong(readOrdinal(schema.constants()));
             case INT_ARRAY, LONG_ARRAY, LIST -> copyElements(schema);
@@ -194,6 +199,14 @@ final class JsonTranscoder {
             throw new InvalidArgumentException(getPath() + " contains an unpaired surrogate");
         }
         return text;
+    }
+
+    private UUID readUuid() throws IOException {
+        requireType(
+                parser.hasToken(JsonToken.VALUE_STRING)
+                        && UUID_TEXT.matcher(parser.getText()).matches(),
+                "a UUID of 36 characters");
+        return UUID.fromString(parser.getText());
     }
 
     private byte[] readBase64() throws IOException {

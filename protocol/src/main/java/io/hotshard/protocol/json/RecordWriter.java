@@ -37,7 +37,7 @@ final class RecordWriter {
             case INT -> output.writeNumber((Integer) value);
             case LONG -> output.writeNumber((Long) value);
             case DOUBLE -> output.writeNumber((Double) value);
-            case STRING -> output.writeString((String) value);
+            case STRING, UUID -> output.writeString(value.toString());
             case BYTE_ARRAY -> output.writeString(Base64.getEncoder().encodeToString((byte[]) value));
             case INT_ARRAY -> output.writeArray((int[]) value, 0, ((int[]) value).length);
             case LONG_ARRAY -> output.writeArray((long[]) value, 0, ((long[]) value).length);

@@ -36,6 +36,7 @@ record ResultTranscoder(ByteReader input, JsonGenerator output) {
             case LONG -> output.writeNumber(input.readSignedVarLong());
             case DOUBLE -> output.writeNumber(input.readDouble());
             case STRING -> output.writeString(input.readString());
+            case UUID -> output.writeString(input.readUuid().toString());
             case BYTE_ARRAY -> output.writeBinary(input.readSizedBytes());
             case ENUM -> output.writeString(readConstant(type.constants()));
             case INT_ARRAY, LONG_ARRAY, LIST -> copyElements(type);

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.ValueType;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /** Generates encoded records of any type. It chooses their structure, and the caller their numbers and strings. */
@@ -61,6 +62,7 @@ public final class RecordGenerator {
             case LONG -> writer.writeSignedVarLong(scalars.drawNumber(name, true));
             case DOUBLE -> writer.writeDouble(scalars.drawNumber(name, false) / 4.0);
             case STRING -> writer.writeString(scalars.drawString(name));
+            case UUID -> writer.writeUuid(new UUID(0, scalars.drawNumber(name, true)));
             case BYTE_ARRAY -> writeElements(() -> writer.writeByte((byte) scalars.drawNumber(name, false)));
             case INT_ARRAY -> writeElements(() -> writer.writeSignedVarInt((int) scalars.drawNumber(name, false)));
             case LONG_ARRAY -> writeElements(() -> writer.writeLong(scalars.drawNumber(name, true)));

@@ -168,6 +168,7 @@ final class OpenApiDocument {
             case LONG -> describeLong();
             case DOUBLE -> createSchema("number").put("format", "double");
             case STRING -> createSchema("string");
+            case UUID -> createSchema("string").put("format", "uuid");
             case BYTE_ARRAY -> createSchema("string").put("contentEncoding", "base64");
             case INT_ARRAY -> describeArray(describeInteger(Integer.SIZE));
             case LONG_ARRAY -> describeArray(describeLong());
