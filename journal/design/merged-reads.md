@@ -53,9 +53,14 @@ One node on one core, and `bench/tasks/reads.sh` with four readers during `churn
 | 20,000/s of one seat map | 19,995; 979 ms | 19,951; 19 ms |
 | 1,000,000/s of `getAvailability` | 986,861; 22 ms | 999,647; 14 ms |
 
-**A read that merges with nothing costs its client more**: 1.5 instead of 0.9 us of the process's CPU at 600,000 distinct reads a second, and 2.5 to 2.6 instead of 1.5 to 2.0 us
-at 300,000. The probable cause is its nine further objects; it was not profiled. Sending a key's first read as itself would save most of them, but needs a second path through
-retries and deadlines. It was not built.
+**A group for every read was too expensive for distinct reads.** It adds nine objects, and one client thread fell behind an open loop that it had served before. Its
+backlog then made each read more expensive still. So beyond 64 pending keys, a client sends a read alone unless a table of 8,192 hashes has seen its key, it is a poll, or the budget
+limits it. Four clients on one thread sent `distinct-orders`, in two runs each, alternating with the earlier build:
+
+| Offered | Before: results/s; CPU for each read | A group for every read (1b8f3dbfa) | With the table |
+|---|---|---|---|
+| 900,000/s | 724,000 to 900,000; 0.66 to 0.81 us | 76,000 to 131,000; 1.5 to 1.9 us | 899,000 to 900,000; 0.89 to 0.90 us |
+| 2,000,000/s | 1,640,000 to 1,760,000; 0.44 to 0.50 us | 44,000 to 67,000; 0.69 to 0.81 us | 1,690,000 to 1,750,000; 0.54 to 0.56 us |
 
 Three nodes on one core each, and one core for the clients. A wallet changes every 10 ms, and an age runs from a write's acknowledgement to the first event that can include it:
 

@@ -37,13 +37,12 @@ With 200,000 distinct reads of 2 KB a second, one run before had 100,400 reads/s
 
 ## What went wrong
 - **The first trigger for small reads was the backlog at the senders** (128d3827b, replaced in c6d642c8c). That also follows a reader's own pause. One run refused 245,000 of 600,000 reads/s, all of
-  which the earlier build had served without harm. The time that writes are queued measures the harm itself.
+  which the earlier build had served without harm. The time that writes are queued measures the harm itself. The cost of groups in the client, which was found later, may have contributed.
 - **A lane that held one group refused further ones until the next poll**, although its budget was unused.
 - **Reads admitted before the leader had counted its readers waited 2 s on average.** A lane now drops its newest groups when its budget shrinks.
 - **Two functions each got the whole budget** if one stayed just within it.
 
 ## Open
-- Two runs at 600,000 distinct reads/s fell to about 100,000 results/s, while three others served all. In those two, the reader's one thread probably fell behind its open loop.
-  The purchases were unaffected. The earlier build served all in both of its runs.
+- While a function is limited, each of its reads needs a group, which [about doubles](merged-reads.md#measurements) their cost in the client.
 - Results below 4 KiB are limited only once they delay writes in the leader's queue. A saturated network would not show there.
 - TypeScript's polls are not marked, so relays treat them as repeated reads.

@@ -122,9 +122,11 @@ public final class ClientCore {
         call.bindPositions(positions);
         call.submittedNs = nowNs;
         call.deadlineNs = nowNs + Math.min(timeoutNs, MAX_TIMEOUT_NS);
-        if (call instanceof FunctionCall<?> read && read.call.readOnly && !read.requiresAdminToken()) {
+        if (call instanceof FunctionCall<?> read
+                && read.call.readOnly
+                && !read.requiresAdminToken()
+                && reads.tryAddRead(read)) {
             noteTimeout(call.deadlineNs);
-            reads.addRead(read);
         } else {
             startCall(call, nowNs);
         }

@@ -6,6 +6,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.transport.read.ReadBudget;
 import io.hotshard.transport.read.ReadGroup;
+import io.hotshard.transport.read.ReadKey;
 import io.hotshard.transport.read.ReadMerger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,20 +39,34 @@ final class MergedReads implements ReadBudget.Sender<FunctionCall<?>> {
         void releaseFailedCall(FunctionCall<?> member);
     }
 
+    /** A group doubles the cost of a read that merges with none. Beyond this many keys, only a repeated read gets one. */
+    static final int MAX_UNFILTERED_KEY_COUNT = 64;
+
+    private static final int RECENT_KEY_SLOT_COUNT = 8192;
+
     private final Host host;
     private final Clock clock;
     private final ReadMerger<FunctionCall<?>> merger = new ReadMerger<>(this::offerGroup);
     private final Set<ReadBudget<FunctionCall<?>>> holdingBudgets = new LinkedHashSet<>();
     private final Queue<ReadGroup<FunctionCall<?>>> refusedGroups = new ArrayDeque<>();
 
+    /** A direct-mapped table, which only a client with many distinct reads needs. */
+    private int @Nullable [] recentKeyHashes;
+
     MergedReads(Host host, Clock clock) {
         this.host = host;
         this.clock = clock;
     }
 
-    void addRead(FunctionCall<?> call) {
+    /** Returns false if call is cheaper to send alone. */
+    boolean tryAddRead(FunctionCall<?> call) {
         SeenPositions positions = call.getPositions().isShared() ? call.getPositions() : SeenPositions.NONE;
-        merger.addRead(call.call.createReadKey(positions), call, call.isPoll, call.deadlineNs, call.submittedNs);
+        ReadKey key = call.call.createReadKey(positions);
+        if (merger.getKeyCount() >= MAX_UNFILTERED_KEY_COUNT && !call.isPoll && !recordKey(key) && !isLimited(key)) {
+            return false;
+        }
+        merger.addRead(key, call, call.isPoll, call.deadlineNs, call.submittedNs);
+        return true;
     }
 
     /** Starts the held groups that are due, and fails the refused ones. */
@@ -101,6 +116,23 @@ final class MergedReads implements ReadBudget.Sender<FunctionCall<?>> {
     @Override
     public void sendGroup(ReadGroup<FunctionCall<?>> group) {
         new Carrier(group).startCall();
+    }
+
+    /** Returns whether key has probably been recorded recently. */
+    private boolean recordKey(ReadKey key) {
+        if (recentKeyHashes == null) {
+            recentKeyHashes = new int[RECENT_KEY_SLOT_COUNT];
+        }
+        int hash = key.hashCode();
+        int slot = hash & (RECENT_KEY_SLOT_COUNT - 1);
+        boolean isRepeated = recentKeyHashes[slot] == hash;
+        recentKeyHashes[slot] = hash;
+        return isRepeated;
+    }
+
+    private boolean isLimited(ReadKey key) {
+        ReadBudget<?> budget = host.findBudget(key.partitionHash());
+        return budget != null && budget.limitsSingleReads(key.functionId());
     }
 
     private void offerGroup(ReadGroup<FunctionCall<?>> group) {

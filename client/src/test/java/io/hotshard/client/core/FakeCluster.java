@@ -20,6 +20,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
@@ -63,7 +64,8 @@ final class FakeCluster implements Connector, Clock {
             ReplyFrame.writeHeader(
                     frame,
                     shardId,
-                    new StreamStatus(false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0),
+                    new StreamStatus(
+                            false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0, connection.getReadLimits()),
                     connection.getPosition());
             ReplyFrame.writeReply(frame, callId, reply, reply.length);
             connection.sendToClient(frame.toByteArray());
@@ -128,6 +130,7 @@ final class FakeCluster implements Connector, Clock {
     /** That of each attempt. */
     final List<HistoryPosition> seenPositions = new ArrayList<>();
 
+    ReadLimits readLimits = ReadLimits.NONE;
     boolean writable = true;
     int probeCount;
     long nowNs;
@@ -253,6 +256,10 @@ final class FakeCluster implements Connector, Clock {
         @Override
         public void close() {
             closed = true;
+        }
+
+        ReadLimits getReadLimits() {
+            return readLimits;
         }
 
         HistoryPosition getPosition() {

@@ -4,6 +4,7 @@ import static io.hotshard.client.EchoApplication.ECHO;
 import static io.hotshard.client.EchoApplication.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,8 +18,11 @@ import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Completion;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.ReadLimits;
+import io.hotshard.transport.read.ReadBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +40,37 @@ class MergedReadsTest {
         reads.forEach(read -> assertEquals(MESSAGE, read.result));
         assertNotSame(reads.get(0).result, reads.get(1).result);
         assertEquals(0, cluster.client.getPendingCallCount());
+    }
+
+    @Test
+    void mergesRepeatedReadAmongManyDistinctOnes() {
+        int distinctCount = 10 * MergedReads.MAX_UNFILTERED_KEY_COUNT;
+        List<Completion> reads = new ArrayList<>();
+        for (int index = 0; index < distinctCount; index++) {
+            reads.add(cluster.submitCall(READ, new Message(index, ""), FakeCluster.TIMEOUT_MS));
+        }
+        Stream.generate(this::submitRead).limit(1_000).forEach(reads::add);
+        cluster.advanceMs(5);
+
+        assertEquals(distinctCount + 2, cluster.attempts.size());
+        reads.forEach(read -> assertNotNull(read.result));
+        assertEquals(0, cluster.client.getPendingCallCount());
+    }
+
+    @Test
+    void limitsEveryDistinctLargeReadDuringWrites() {
+        cluster.readLimits = new ReadLimits(ReadBudget.BUSY_WRITES_PER_SECOND, 1, 0);
+        byte[] largeReply = EchoApplication.encodeReply(new Message(7, "x".repeat(8 * 1024)));
+        cluster.leaderScript = attempt -> largeReply;
+        submitRead();
+        cluster.advanceMs(5);
+        List<Completion> reads = IntStream.range(0, 2_000)
+                .mapToObj(index -> cluster.submitCall(READ, new Message(7, "" + index), FakeCluster.TIMEOUT_MS))
+                .toList();
+        cluster.advanceMs(1_100);
+
+        assertEquals(1.1 * ReadBudget.LARGE_BYTES_PER_SECOND / largeReply.length, cluster.attempts.size(), 5);
+        reads.forEach(read -> assertTrue(read.result != null || read.error.getErrorCode() == ErrorCode.OVERLOADED));
     }
 
     @Test

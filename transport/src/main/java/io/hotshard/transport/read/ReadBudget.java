@@ -127,6 +127,11 @@ public final class ReadBudget<M> {
         }
     }
 
+    /** Returns whether a read of functionId that is neither a poll nor repeated can have to wait. */
+    public boolean limitsSingleReads(int functionId) {
+        return computeCostNs(ensureLane(functionId, Kind.SINGLE)) > 0;
+    }
+
     public boolean hasHeldGroups() {
         return !holdingLanes.isEmpty();
     }
@@ -191,7 +196,10 @@ public final class ReadBudget<M> {
 
     private Lane ensureLane(ReadGroup<M> group) {
         Kind kind = group.isPoll() ? Kind.POLL : group.getMembers().size() > 1 ? Kind.REPEATED : Kind.SINGLE;
-        int functionId = group.getKey().functionId();
+        return ensureLane(group.getKey().functionId(), kind);
+    }
+
+    private Lane ensureLane(int functionId, Kind kind) {
         for (int index = 0; index < lanes.size(); index++) {
             Lane lane = lanes.get(index);
             if (lane.functionId == functionId && lane.kind == kind) {

@@ -65,6 +65,10 @@ public final class ReadMerger<M> {
         }
     }
 
+    public int getKeyCount() {
+        return startedGroupsByKey.size();
+    }
+
     /** Passes every unfinished group to visitor, which must not call this merger. */
     public void forEachGroup(Consumer<ReadGroup<M>> visitor) {
         overdueGroups.forEach(visitor);
