@@ -28,6 +28,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The control plane](design/control-plane.md)
 - [The simulator's CPU model](design/cpu-model.md)
 - [A zone that loses packets or fails repeatedly](design/degraded-zones.md)
+- [Deleting a partition](design/delete-partition.md)
 - [Deploying an application](design/deploy.md)
 - [Waiting for witnesses, and nodes that never return](design/destroyed-nodes.md)
 - [Auditing the tour day on its generators](design/distributed-audit.md)
@@ -43,6 +44,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The expiry of home records](design/home-record-expiry.md)
 - [Batches over HTTP](design/http-batches.md)
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
+- [Import](design/import.md)
 - [Loans of intervals, and the order of transaction IDs](design/interval-loans.md)
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)

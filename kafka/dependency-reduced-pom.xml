@@ -226,6 +226,10 @@
           <groupId>io.hotshard</groupId>
         </exclusion>
         <exclusion>
+          <artifactId>jackson-dataformat-csv</artifactId>
+          <groupId>com.fasterxml.jackson.dataformat</groupId>
+        </exclusion>
+        <exclusion>
           <artifactId>picocli</artifactId>
           <groupId>info.picocli</groupId>
         </exclusion>

@@ -109,7 +109,19 @@ public final class Catalog {
                         Stream.of(declarations.schema()), history.stream(), revisions)
                 .flatMap(schemas -> schemas)
                 .flatMap(schema -> schema.functions().stream())
-                .collect(Collectors.groupingBy(function -> function.name().hashCode()));
+                .collect(Collectors.groupingBy(
+                        function -> function.name().hashCode(), HashMap::new, Collectors.toList()));
+        for (TransactionFunction<?, ?> function : SystemFunctions.FUNCTIONS) {
+            // An application that has declared the same ID keeps its function.
+            if (!schemasById.containsKey(function.getId())) {
+                functionsById.put(function.getId(), function);
+                schemasById.put(
+                        function.getId(),
+                        SystemFunctions.SCHEMA.functions().stream()
+                                .filter(schema -> schema.name().equals(function.getName()))
+                                .toList());
+            }
+        }
         signatureSlots = new FunctionSignature[Integer.highestOneBit(schemasById.size() + 1) * 8];
         for (Map.Entry<Integer, List<FunctionSchema>> entry : schemasById.entrySet()) {
             signatureSlots[findSlot(entry.getKey())] =

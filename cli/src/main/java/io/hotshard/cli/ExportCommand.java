@@ -18,6 +18,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,6 +55,12 @@ final class ExportCommand extends BaseCommand {
             description = "Reads this backup instead of a cluster, so that all tables are of one moment.")
     private @Nullable Path backupDirectory;
 
+    @Option(
+            names = "--partition",
+            paramLabel = "KIND:ID",
+            description = "Reads only this partition, such as event:42. It can be repeated.")
+    private List<String> partitionNames = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         // The application's initializers and constructors run in this process, and must not print between the rows.
@@ -59,9 +68,11 @@ final class ExportCommand extends BaseCommand {
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
         if (backupDirectory != null) {
-            exportBackup(RestoreCommand.openBackup(backupDirectory, Progress.NONE), output);
+            Backup backup = RestoreCommand.openBackup(backupDirectory, Progress.NONE);
+            exportBackup(backup, new ApplicationArchive(backup).resolveTable(tableName, applicationJar), output);
         } else if (clusterPath != null) {
-            exportCluster(ClusterFile.readFile(clusterPath), output);
+            ClusterFile cluster = ClusterFile.readFile(clusterPath);
+            exportCluster(cluster, TableResolver.resolveTable(cluster, tableName, applicationJar), output);
         } else {
             throw createUsageError("Missing required option: '--cluster=FILE' or '--backup=DIR'");
         }
@@ -69,20 +80,27 @@ final class ExportCommand extends BaseCommand {
         return SUCCESS;
     }
 
-    private void exportCluster(ClusterFile cluster, OutputStream output) throws IOException {
-        Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
+    private <R extends Record> void exportCluster(ClusterFile cluster, Table<R> table, OutputStream output) {
+        PartitionSelection<R> selection = new PartitionSelection<>(table, partitionNames);
+        Consumer<R> writer = createRowWriter(selection, output);
         try (HotshardClient client = HotshardClient.connect(cluster)) {
-            client.exportTable(table, row -> writeRow(output, row));
+            if (partitionNames.isEmpty()) {
+                client.exportTable(table, writer);
+            } else {
+                client.exportPartitions(table, selection.streamPartitionIds(), writer);
+            }
         }
     }
 
     /** The shards are read in parallel. Each passes output whole lines, in one call. */
-    private void exportBackup(Backup backup, OutputStream output) throws IOException {
-        Table<?> table = new ApplicationArchive(backup).resolveTable(tableName, applicationJar);
+    private <R extends Record> void exportBackup(Backup backup, Table<R> table, OutputStream output)
+            throws IOException {
+        PartitionSelection<R> selection = new PartitionSelection<>(table, partitionNames);
         new ParallelTaskRunner().runTasks(backup.getManifest().shards(), shard -> {
             ByteArrayOutputStream lines = new ByteArrayOutputStream();
+            Consumer<R> writer = createRowWriter(selection, lines);
             backup.exportShard(shard, table, row -> {
-                writeRow(lines, row);
+                writer.accept(row);
                 if (lines.size() >= BUFFER_BYTES) {
                     moveLines(lines, output);
                 }
@@ -98,6 +116,15 @@ final class ExportCommand extends BaseCommand {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static <R extends Record> Consumer<R> createRowWriter(
+            PartitionSelection<R> selection, OutputStream output) {
+        return row -> {
+            if (selection.containsRow(row)) {
+                writeRow(output, row);
+            }
+        };
     }
 
     private static void writeRow(OutputStream output, Record row) {

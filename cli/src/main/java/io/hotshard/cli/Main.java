@@ -39,6 +39,8 @@ public final class Main {
             CallCommand.class,
             CancelRequestCommand.class,
             ExportCommand.class,
+            ImportCommand.class,
+            DeletePartitionCommand.class,
             ChangesCommand.class,
             BackupCommand.class,
             ArchiveCommand.class,

@@ -3,8 +3,10 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.ScheduledCall;
+import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
@@ -27,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The context of the running function: the shard's rows under a private write set. Reused for every call. */
-public final class Transaction extends AbstractTransactionContext {
+public final class Transaction extends AbstractTransactionContext implements SystemFunctions.Host {
     private final RowStore rows;
     private final ShardMetadata metadata;
     private final Loans loans;
@@ -369,6 +371,62 @@ public final class Transaction extends AbstractTransactionContext {
         if (value != null && SystemTables.readHomeHash(value.getArray(), value.getPosition()) == homeHash) {
             accessSet.setEffect(access, RowAccess.DELETE, offset);
         }
+    }
+
+    @Override
+    public SystemFunctions.ImportResult importRows(SystemFunctions.RowBatch batch) {
+        Table<?> table = requireCallOf(SystemFunctions.IMPORT_ROWS).catalog.findTable(batch.tableId());
+        if (table == null) {
+            throw new InvalidArgumentException("no table has tableId=" + batch.tableId());
+        }
+        return new RowImporter(this, table, batch).importRows();
+    }
+
+    @Override
+    public SystemFunctions.DeletionResult deleteRows(SystemFunctions.DeletionStep step) {
+        return new PartitionDeleter(this, rows, requireCallOf(SystemFunctions.DELETE_ROWS).catalog, step).deleteRows();
+    }
+
+    private FunctionCall requireCallOf(TransactionFunction<?, ?> function) {
+        if (getCall().function != function) {
+            throw new IllegalStateException("function " + getCall().function + " cannot run " + function);
+        }
+        return getCall();
+    }
+
+    boolean hasMissingRows() {
+        return lendableAccesses.hasMissingRows();
+    }
+
+    /** Returns whether a bulk function can access a row without waiting. */
+    boolean isRowPresent(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        return loans.isOwned(table.getPartitionKind().hashPartition(partitionId))
+                && (!table.isLendable()
+                        || loans.tryAccessOwnedRow(prepareAccess(table, partitionId, firstKey, secondKey)));
+    }
+
+    /** Writes a row's value as the running version encodes it, whichever has stored it. Returns false if there is no row. */
+    <R extends Record> boolean tryEncodeCurrentRow(
+            Table<R> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
+        R row = getRow(table, partitionId, firstKey, secondKey);
+        if (row != null) {
+            table.getRowCodec().encodeValue(row, output);
+        }
+        if (!unknownFields.isEmpty()) {
+            RowKey key = createKey(table, partitionId, firstKey, secondKey);
+            unknownFields.appendFields(key, output);
+            // A value for putValue is complete.
+            unknownFields.removeFields(key);
+        }
+        return row != null;
+    }
+
+    /** Puts a row whose value is the remainder of value. */
+    void putValue(Table<?> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
+        int offset = values.getLength();
+        values.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
+        putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
+        invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
     }
 
     private RowAccess accessScheduledCall(ScheduledCall scheduled) {

@@ -36,9 +36,12 @@ final class JsonTranscoder {
     private static final int INITIAL_OUTPUT_BYTES = 64;
 
     private final JsonParser parser;
+    private final boolean requiresValidIds;
     private final ByteWriter output = new ByteWriter(INITIAL_OUTPUT_BYTES);
 
-    JsonTranscoder(JsonParser parser) {
+    /** If requiresValidIds is false, a malformed OpaqueId becomes 0. */
+    JsonTranscoder(JsonParser parser, boolean requiresValidIds) {
+        this.requiresValidIds = requiresValidIds;
         this.parser = parser;
     }
 
@@ -120,7 +123,7 @@ final class JsonTranscoder {
         switch (schema.kind()) {
             case BOOLEAN -> output.writeBoolean(readBoolean());
             case INT -> output.writeSignedVarInt(readInt());
-            case LONG -> output.writeSignedVarLong(schema.opaqueId() ? OpaqueIds.parseId(readString()) : readLong());
+            case LONG -> output.writeSignedVarLong(schema.opaqueId() ? readOpaqueId() : readLong());
             case DOUBLE -> output.writeDouble(readDouble());
             case STRING -> output.writeString(readString());
             case UUID -> output.writeUuid(readUuid());
@@ -175,6 +178,15 @@ final class JsonTranscoder {
         }
         requireType(isLong(), expected);
         return parser.getLongValue();
+    }
+
+    private long readOpaqueId() throws IOException {
+        String text = readString();
+        long id = OpaqueIds.parseId(text);
+        requireType(
+                id != 0 || !requiresValidIds || text.equals(OpaqueIds.formatId(0)),
+                "an ID of 16 lower-case hexadecimal digits");
+        return id;
     }
 
     private boolean isLong() throws IOException {

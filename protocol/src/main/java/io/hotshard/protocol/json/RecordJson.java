@@ -56,7 +56,17 @@ public final class RecordJson {
     private RecordJson() {}
 
     public static <R extends Record> R parseRecord(Class<R> recordType, byte[] json) {
-        byte[] encoded = transcodeRecord(ValueSchema.describeRecord(recordType), json);
+        return decodeRecord(recordType, transcodeRecord(ValueSchema.describeRecord(recordType), json));
+    }
+
+    /** Like {@link #parseRecord}, but refuses a malformed OpaqueId, which would be stored as 0. */
+    public static <R extends Record> R parseRow(Class<R> rowType, byte[] json) {
+        ValueSchema schema = ValueSchema.describeRecord(rowType);
+        return decodeRecord(
+                rowType, parseJson(json, parser -> new JsonTranscoder(parser, true).transcodeRecord(schema)));
+    }
+
+    private static <R extends Record> R decodeRecord(Class<R> recordType, byte[] encoded) {
         try {
             return Codecs.getArgumentCodec(recordType).decode(new ByteReader(encoded));
         } catch (RuntimeException e) {
@@ -68,7 +78,7 @@ public final class RecordJson {
 
     /** Returns the binary form of a record. It runs no constructor. */
     public static byte[] transcodeRecord(ValueSchema schema, byte[] json) {
-        return parseJson(json, parser -> new JsonTranscoder(parser).transcodeRecord(schema));
+        return parseJson(json, parser -> new JsonTranscoder(parser, false).transcodeRecord(schema));
     }
 
     public static <R extends Record> R parseRecord(Class<R> recordType, String json) {

@@ -1,0 +1,127 @@
+package io.hotshard.cli.importing;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import io.hotshard.api.Table;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Splits CSV with a header into cells, and skips rows whose cells are all empty. */
+public final class CsvSource implements RowSource {
+    /** Replaces undecodable bytes, so that the error can name their cell. No decoder produces an unpaired surrogate. */
+    static final String MALFORMED_INPUT_MARKER = "\uDC00";
+
+    private static final int CHUNK_CHARS = 256 * 1024;
+    private static final int MAX_HEADER_CHARS = 64 * 1024;
+    private static final String DELIMITERS = ",;\t|";
+    private static final int BYTE_ORDER_MARK = 0xFEFF;
+
+    /** An empty cell without quotes is null. */
+    record Row(long lineNumber, List<@Nullable String> cells) {}
+
+    private final CsvParser parser;
+    private final CsvColumns columns;
+    private @Nullable LineException deferredError;
+    private int chunkChars;
+
+    /** Reads the header. Throws {@link LineException} if it does not fit table. */
+    public CsvSource(InputStream input, Charset encoding, Table<?> table) throws IOException {
+        BufferedReader reader = new BufferedReader(new InputStreamReader(
+                input,
+                encoding.newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                        .replaceWith(MALFORMED_INPUT_MARKER)));
+        reader.mark(1);
+        if (reader.read() != BYTE_ORDER_MARK) {
+            reader.reset();
+        }
+        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(findDelimiter(reader));
+        parser = CsvFactory.builder()
+                .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
+                .build()
+                .createParser(reader);
+        parser.setSchema(schema);
+        Row header = readRow();
+        if (header == null) {
+            throw new LineException(1, "the CSV input has no header");
+        }
+        columns = new CsvColumns(table, header, encoding);
+    }
+
+    /** No column name contains a delimiter, so the first one in the header is the input's. */
+    private static char findDelimiter(BufferedReader reader) throws IOException {
+        reader.mark(MAX_HEADER_CHARS);
+        char delimiter = ',';
+        boolean hasName = false;
+        for (int index = 0; index < MAX_HEADER_CHARS; index++) {
+            int character = reader.read();
+            if (DELIMITERS.indexOf(character) >= 0) {
+                delimiter = (char) character;
+                break;
+            } else if (character < 0 || (hasName && (character == '\n' || character == '\r'))) {
+                break;
+            }
+            hasName |= !Character.isWhitespace(character);
+        }
+        reader.reset();
+        return delimiter;
+    }
+
+    @Override
+    public @Nullable Chunk readChunk() throws IOException {
+        List<Row> rows = new ArrayList<>();
+        chunkChars = 0;
+        try {
+            while (deferredError == null && chunkChars < CHUNK_CHARS) {
+                Row row = readRow();
+                if (row == null) {
+                    break;
+                }
+                rows.add(row);
+            }
+        } catch (LineException e) {
+            deferredError = e;
+        }
+        if (!rows.isEmpty()) {
+            return consumer -> rows.forEach(row -> consumer.acceptRow(row.lineNumber(), columns.formatJson(row)));
+        } else if (deferredError != null) {
+            throw deferredError;
+        }
+        return null;
+    }
+
+    private @Nullable Row readRow() throws IOException {
+        while (parser.nextToken() == JsonToken.START_ARRAY) {
+            long lineNumber = parser.currentLocation().getLineNr();
+            List<@Nullable String> cells = new ArrayList<>();
+            boolean hasValue = false;
+            try {
+                for (JsonToken token = parser.nextToken();
+                        token != null && token != JsonToken.END_ARRAY;
+                        token = parser.nextToken()) {
+                    String cell = token == JsonToken.VALUE_NULL ? null : parser.getText();
+                    cells.add(cell);
+                    hasValue |= cell != null && !cell.isBlank();
+                    chunkChars += cell == null ? 1 : cell.length() + 1;
+                }
+            } catch (JsonProcessingException e) {
+                throw new LineException(lineNumber, cells.size(), "malformed CSV: " + e.getOriginalMessage());
+            }
+            if (hasValue) {
+                return new Row(lineNumber, cells);
+            }
+        }
+        return null;
+    }
+}

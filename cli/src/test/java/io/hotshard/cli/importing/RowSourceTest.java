@@ -1,0 +1,131 @@
+package io.hotshard.cli.importing;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Key;
+import io.hotshard.api.OpaqueId;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Table;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.json.RecordJson;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+final class RowSourceTest {
+    @SuppressWarnings("ArrayRecordComponent")
+    record Ticket(
+            @PartitionId long fanId,
+            @Key String code,
+            String name,
+            @Nullable String note,
+            @Nullable Boolean isPaid,
+            @Nullable Double price,
+            int @Nullable [] seats,
+            byte @Nullable [] photo,
+            @OpaqueId @Nullable Long orderId) {
+        Ticket {
+            if (fanId < 0) {
+                throw new IllegalArgumentException("fanId=" + fanId + " is negative");
+            }
+        }
+    }
+
+    private static final Table<Ticket> TICKETS = Table.define(1, "tickets", PartitionKind.define("fan"), Ticket.class);
+    private static final String HEADER = "fanId,code,name\n";
+    private static final String JSON_LINE = "{\"fanId\":1,\"code\":\"a\",\"name\":\"b\"}";
+    private static final List<String> EXPECTED_ROWS = List.of(
+            "{\"fanId\":1,\"code\":\"007\",\"name\":\" Zoë, \\\"Z\\\"\\nB\",\"note\":\"\",\"isPaid\":true,\"price\":1500.0,"
+                    + "\"seats\":[1,2],\"photo\":\"+/8=\"}",
+            "{\"fanId\":2,\"code\":\"b\",\"name\":\"\",\"isPaid\":false,\"seats\":[]}");
+
+    @Test
+    void readsTheSameRowsFromPostgresqlAndSpreadsheets() throws IOException {
+        String postgresql = """
+                fan_id,code,name,note,is_paid,price,seats,photo
+                1,007," Zoë, ""Z""
+                B","",t,1500,"{1,2}",\\xfbff
+                2,b,"",,f,,{},
+                """;
+        String spreadsheet = "\uFEFFCode;Fan ID;Name;Note;Is Paid;Price;Seats;Photo;\r\n"
+                + "007; 1 ;\" Zoë, \"\"Z\"\"\nB\";\"\";TRUE;1.5E+03;[1,2];+/8=;\r\n;;;;;;;;\r\n\r\nb;+2;;;FALSE;;[];;";
+
+        assertEquals(EXPECTED_ROWS, readRows(openCsv(postgresql.getBytes(UTF_8), UTF_8)));
+        assertEquals(EXPECTED_ROWS, readRows(openCsv(postgresql.getBytes(ISO_8859_1), ISO_8859_1)));
+        assertEquals(EXPECTED_ROWS, readRows(openCsv(spreadsheet.getBytes(UTF_8), UTF_8)));
+        assertEquals(
+                EXPECTED_ROWS, readRows(openCsv(spreadsheet.replace(';', '\t').getBytes(UTF_16), UTF_16)));
+        assertEquals(EXPECTED_ROWS, readRows(openJsonLines("\uFEFF" + String.join("\r\n \r\n", EXPECTED_ROWS))));
+    }
+
+    @Test
+    void namesTheLineAndColumnOfInvalidCsv() {
+        Map.ofEntries(
+                        Map.entry("", "line 1: the CSV input has no header"),
+                        Map.entry("fanId,cod,name", "line 1, column 2: the header has \"cod\""),
+                        Map.entry("fanId,code,name,fan_id", "line 1, column 4: the header repeats fanId"),
+                        Map.entry("\nfanId;code", "line 2: the header lacks the required fields [name]"),
+                        Map.entry(HEADER + "1,a,\"b\nc\"\n\n1.2E+18,a,b", "line 5: fanId must be a 64-bit integer"),
+                        Map.entry(HEADER + "1,,b", "line 2: code is required"),
+                        Map.entry(HEADER + "1,a", "line 2, column 3: the row ends before name"),
+                        Map.entry(HEADER + "1,a,b,c", "line 2, column 4: the header has no name"),
+                        Map.entry(HEADER + "1,a,b\n1,\"a,b\n2,a,b\n", "line 3, column 2: malformed CSV"),
+                        Map.entry(HEADER + "1,a,Zoë", "line 2, column 3: the text is not valid UTF-8"),
+                        Map.entry(HEADER + "-1,a,b", "fanId=-1 is negative"),
+                        Map.entry(HEADER + "1," + "a".repeat(256) + ",b", "has 256 bytes"),
+                        Map.entry(HEADER + "1,a," + "b".repeat(70_000), "line 2: the row has"),
+                        Map.entry("price;fanId;code;name\n1,5;1;a;b", "line 2: price must be"),
+                        Map.entry("seats;fanId;code;name\n[1],\"price\":2;1;a;b", "line 2: seats must be an array"),
+                        Map.entry("orderId," + HEADER + "17,1,a,b", "line 2: orderId must be an ID of 16"))
+                .forEach((csv, expected) ->
+                        assertError(expected, () -> readRows(openCsv(csv.getBytes(ISO_8859_1), UTF_8))));
+    }
+
+    @Test
+    void countsLinesAcrossChunks() {
+        assertError(
+                "line 100001: malformed JSON",
+                () -> readRows(openJsonLines((JSON_LINE + "\n").repeat(100_000) + "{\"fanId\":")));
+        assertError(
+                "line 100002, column 2",
+                () -> readRows(openCsv((HEADER + "1,a,b\r\n".repeat(100_000) + "1").getBytes(UTF_8), UTF_8)));
+        assertError("line 2: the line exceeds", () -> readRows(openJsonLines(JSON_LINE + "\n" + "[".repeat(3 << 20))));
+    }
+
+    private static void assertError(String expectedText, Executable action) {
+        String message = assertThrows(LineException.class, action, expectedText).getMessage();
+        assertTrue(message.contains(expectedText), message);
+    }
+
+    private static RowSource openCsv(byte[] bytes, Charset encoding) throws IOException {
+        return new CsvSource(new ByteArrayInputStream(bytes), encoding, TICKETS);
+    }
+
+    private static RowSource openJsonLines(String text) {
+        return new JsonLinesSource(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+
+    private static List<String> readRows(RowSource source) throws IOException {
+        List<String> rows = new ArrayList<>();
+        ByteWriter buffer = new ByteWriter();
+        for (RowSource.Chunk chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
+            chunk.convertRows((lineNumber, json) -> {
+                EncodedRow.encodeRow(TICKETS, lineNumber, json, buffer);
+                rows.add(new String(RecordJson.formatRecord(RecordJson.parseRow(Ticket.class, json)), UTF_8));
+            });
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,88 @@
+package io.hotshard.engine.transaction;
+
+import io.hotshard.api.SystemFunctions;
+import io.hotshard.api.SystemFunctions.Conflict;
+import io.hotshard.api.SystemFunctions.ConflictPolicy;
+import io.hotshard.api.SystemFunctions.ImportResult;
+import io.hotshard.api.SystemFunctions.RowBatch;
+import io.hotshard.api.SystemFunctions.RowCounts;
+import io.hotshard.api.Table;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.OriginalKeys;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of {@link SystemFunctions#IMPORT_ROWS}. It waits only for its first row, and defers the others that are not
+ * here, so each call makes progress however many rows are on loan. See journal/design/import.md.
+ */
+final class RowImporter {
+    private final Transaction transaction;
+    private final Table<?> table;
+    private final RowBatch batch;
+    private final ByteReader value = new ByteReader();
+    private final ByteWriter currentValue = new ByteWriter();
+    private final IntStream.Builder deferredIndexes = IntStream.builder();
+    private int insertedCount;
+    private int replacedCount;
+    private int identicalCount;
+    private int skippedCount;
+
+    RowImporter(Transaction transaction, Table<?> table, RowBatch batch) {
+        this.transaction = transaction;
+        this.table = table;
+        this.batch = batch;
+    }
+
+    ImportResult importRows() {
+        ByteReader rows = new ByteReader(batch.rows());
+        Conflict conflict = null;
+        for (int index = 0; rows.hasRemaining() && conflict == null && !transaction.hasMissingRows(); index++) {
+            long partitionId = rows.readSignedVarLong();
+            long firstKey = rows.readSignedVarLong();
+            long secondKey = rows.readSignedVarLong();
+            int length = rows.readLength();
+            value.wrap(batch.rows(), rows.skipBytes(length), length);
+            if (index == 0 || transaction.isRowPresent(table, partitionId, firstKey, secondKey)) {
+                conflict = importRow(index, partitionId, firstKey, secondKey);
+            } else {
+                deferredIndexes.add(index);
+            }
+        }
+        return new ImportResult(
+                new RowCounts(insertedCount, replacedCount, identicalCount, skippedCount),
+                deferredIndexes.build().toArray(),
+                conflict);
+    }
+
+    private @Nullable Conflict importRow(int index, long partitionId, long firstKey, long secondKey) {
+        currentValue.clear();
+        if (!transaction.tryEncodeCurrentRow(table, partitionId, firstKey, secondKey, currentValue)) {
+            insertedCount++;
+        } else if (isIdentical()) {
+            identicalCount++;
+            return null;
+        } else if (table.getKeyLayout().hasOriginals()
+                && OriginalKeys.haveDifferentKeys(
+                        value, new ByteReader(currentValue.getArray(), 0, currentValue.getLength()))) {
+            return new Conflict(index, true);
+        } else if (batch.onConflict() == ConflictPolicy.FAIL) {
+            return new Conflict(index, false);
+        } else if (batch.onConflict() == ConflictPolicy.SKIP) {
+            skippedCount++;
+            return null;
+        } else {
+            replacedCount++;
+        }
+        transaction.putValue(table, partitionId, firstKey, secondKey, value);
+        return null;
+    }
+
+    private boolean isIdentical() {
+        int endOffset = value.getPosition() + value.getRemainingBytes();
+        return Arrays.equals(
+                value.getArray(), value.getPosition(), endOffset, currentValue.getArray(), 0, currentValue.getLength());
+    }
+}

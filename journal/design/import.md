@@ -1,0 +1,26 @@
+# Import
+
+## Problem
+There was `export` but no `import`. In a user's trial, a migration took 90 lines against the bulk functions, which were barely documented.
+
+## Options
+Only the chosen ones were built. The others were rejected by reasoning.
+
+| Question | Option | Verdict |
+|---|---|---|
+| How rows reach a shard | `restore`'s frames | They need a frozen, empty shard, and know nothing of loans or the row cache. |
+| | **A bulk function in every catalog** | Request IDs, redirects, flow control, the feed and the admin check all exist. It is outside the schema, so no stored format changes. |
+| Rows that are lent or have moved | Sort by hash, and halve a call on `TOO_LARGE` | The plan. A bulk call waits for its lent rows and runs again. During a sale, other rows of its 1,024 are lent by then, so it can starve, and over 64 fail it. |
+| | **Wait only for the first row, and return the indexes of the absent ones** | Every call makes progress, and the command needs neither a sort nor a current directory. One execution defers all the rows of a key or none, which keeps their order. |
+| Where rows are parsed | On the leader | It would take the executor from sales. |
+| | **In the command, through the row's constructor** | A row that a function could not decode never gets in. |
+| Identical rows | Compare the stored bytes | A row stored before a deploy appended a field would conflict with its own export, and the row cache can be newer. |
+| | **Decode the stored row, and encode it again** | It costs only where the key exists. |
+| CSV | Split the file at line ends, and parse in parallel | A quote inside an unquoted cell defeats counting quotes. |
+| | **One thread splits cells with Jackson, and others rewrite them as JSON** | Both formats share one validation. Jackson tells `""` from an empty cell, which PostgreSQL's NULL needs. |
+
+## Traps
+- A malformed `@OpaqueId` parses as 0, so that functions treat it as unknown. Decimal order IDs from another database would all have become key 0, and
+  with `replace` one row. `RecordJson.parseRow` refuses them.
+- A strict decoder fails a whole buffer ahead of the parser, and so cannot name the line. Undecodable bytes become an unpaired surrogate instead.
+- A nested JSON cell is parsed alone first. Otherwise `[1],"price":2` would set another field.

@@ -1,0 +1,348 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.api.SystemFunctions.DELETE_ROWS;
+import static io.hotshard.api.SystemFunctions.IMPORT_ROWS;
+import static io.hotshard.testkit.ObjectKeyApplication.ACCOUNTS;
+import static io.hotshard.testkit.ObjectKeyApplication.BARCODES;
+import static io.hotshard.testkit.ObjectKeyApplication.COLLIDING_TEXT;
+import static io.hotshard.testkit.ObjectKeyApplication.EMAIL;
+import static io.hotshard.testkit.ObjectKeyApplication.FIRST_TEXT;
+import static io.hotshard.testkit.ObjectKeyApplication.LABELS;
+import static io.hotshard.testkit.ObjectKeyApplication.RUN;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Call;
+import io.hotshard.api.Empty;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Result;
+import io.hotshard.api.SystemFunctions;
+import io.hotshard.api.SystemFunctions.Conflict;
+import io.hotshard.api.SystemFunctions.ConflictPolicy;
+import io.hotshard.api.SystemFunctions.DeletionResult;
+import io.hotshard.api.SystemFunctions.DeletionStep;
+import io.hotshard.api.SystemFunctions.ImportResult;
+import io.hotshard.api.SystemFunctions.RowBatch;
+import io.hotshard.api.SystemFunctions.RowCounts;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.RowCodec;
+import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.protocol.Slice;
+import io.hotshard.testkit.ObjectKeyApplication.Account;
+import io.hotshard.testkit.ObjectKeyApplication.Label;
+import io.hotshard.testkit.ObjectKeyApplication.Operation;
+import io.hotshard.testkit.ObjectKeyApplication.Script;
+import io.hotshard.testkit.ObjectKeyApplication.Step;
+import io.hotshard.testkit.application.FaultTest;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The functions behind import and delete-partition, beside loans, cached rows, scheduled calls and faults. */
+final class SystemFunctionsTest {
+    private static final int DELAY_MS = 5000;
+    private static final long ARCHIVE_STEP_MS = 500;
+    private static final List<String> EMAILS =
+            IntStream.range(0, 12).mapToObj(index -> "fan" + index).toList();
+
+    private static final TransactionFunction<Account, Empty> SCHEDULE = TransactionFunction.define(
+                    "schedule", Account.class, Empty.class)
+            .homeInKey(EMAIL, Account::email)
+            .writes((context, account) -> {
+                String email = account.email();
+                for (int index = 0; index < account.value(); index++) {
+                    Step step = new Step(Operation.INCREMENT_ACCOUNT, email, null, 0);
+                    context.schedule(context.getTimeMs() + DELAY_MS, RUN, new Script(email, List.of(step)));
+                }
+                return Result.ok();
+            });
+
+    private static final TransactionFunction<Account, DeletionResult> CALL_HOST = TransactionFunction.define(
+                    "callHost", Account.class, DeletionResult.class)
+            .homeInKey(EMAIL, Account::email)
+            .writes((context, account) -> DELETE_ROWS.getBody().execute(context, createFirstStep(account.email())));
+
+    @AutoClose
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            0, new ObjectKeyApplication(SCHEDULE, CALL_HOST), ClusterOptions.createUnreplicated(2));
+
+    private final Requests requests = cluster.getRequests();
+
+    @BeforeEach
+    void waitForCluster() {
+        cluster.waitUntilHealthy(60_000);
+    }
+
+    @Test
+    void appliesEachPolicyToRepeatedKeysInOrder() {
+        List<Account> rows = List.of(new Account("a", 1), new Account("a", 1), new Account("a", 2));
+
+        ImportResult failure = call(IMPORT_ROWS, createBatch(ACCOUNTS, ConflictPolicy.FAIL, rows));
+        assertEquals(new RowCounts(1, 0, 1, 0), failure.counts());
+        assertEquals(new Conflict(2, false), failure.conflict());
+        assertEquals(new RowCounts(0, 0, 2, 1), importRows(ACCOUNTS, ConflictPolicy.SKIP, rows));
+        assertEquals(List.of(rows.getFirst()), requests.exportTable(ACCOUNTS));
+        assertEquals(new RowCounts(0, 1, 2, 0), importRows(ACCOUNTS, ConflictPolicy.REPLACE, rows));
+        assertEquals(List.of(rows.getLast()), requests.exportTable(ACCOUNTS));
+    }
+
+    @Test
+    void comparesAndReplacesACachedRow() {
+        Step get = new Step(Operation.GET_LABEL, "a", "name", 0);
+        importRows(LABELS, ConflictPolicy.FAIL, List.of(new Label("a", "name", 0, 1)));
+        call(RUN, new Script("a", Collections.nCopies(2000, get)));
+        call(RUN, new Script("a", List.of(get, new Step(Operation.PUT_LABEL, "a", "name", 2))));
+
+        assertEquals(
+                new RowCounts(0, 1, 1, 0),
+                importRows(
+                        LABELS,
+                        ConflictPolicy.REPLACE,
+                        List.of(new Label("a", "name", 0, 2), new Label("a", "name", 0, 3))));
+        assertEquals(List.of(3L), call(RUN, new Script("a", List.of(get))).values());
+    }
+
+    @Test
+    void neitherReplacesNorDeletesARowWithTheSameDigest() {
+        List<Account> rows = List.of(new Account(FIRST_TEXT, 1), new Account(COLLIDING_TEXT, 1));
+        for (ConflictPolicy policy : ConflictPolicy.values()) {
+            assertEquals(
+                    new Conflict(1, true),
+                    call(IMPORT_ROWS, createBatch(ACCOUNTS, policy, rows)).conflict());
+        }
+
+        assertEquals(
+                0, deletePartition(createFirstStep(COLLIDING_TEXT)).getFirst().rowCount());
+        assertEquals(List.of(rows.getFirst()), requests.exportTable(ACCOUNTS));
+    }
+
+    @Test
+    void defersLentRowsInsteadOfWaitingForThem() {
+        List<Account> rows = EMAILS.stream()
+                .filter(email -> findShardId(email) == 0)
+                .map(email -> new Account(email, 0))
+                .toList();
+        String remoteHome = EMAILS.stream()
+                .filter(email -> findShardId(email) != 0)
+                .findFirst()
+                .orElseThrow();
+        Step increment = new Step(Operation.INCREMENT_ACCOUNT, rows.getLast().email(), null, 0);
+        int deferralCount = 0;
+        for (int round = 0; round < 50; round++) {
+            var pendingIncrement =
+                    requests.submitCall(RUN, new Script(remoteHome, List.of(increment)), requests.createRequestId(RUN));
+            cluster.runFor(round % 5);
+            ImportResult result = call(IMPORT_ROWS, createBatch(ACCOUNTS, ConflictPolicy.SKIP, rows));
+            assertEquals(rows.size(), result.counts().getTotalCount() + result.deferredIndexes().length);
+            deferralCount += result.deferredIndexes().length;
+            pendingIncrement.get().requireResult();
+        }
+
+        assertTrue(deferralCount > 0);
+        assertTrue(requests.exportTable(ACCOUNTS)
+                .contains(new Account(rows.getLast().email(), 50)));
+    }
+
+    @Test
+    void deletesAllTablesAndScheduledCallsInBoundedSteps() {
+        List<Label> labels = IntStream.range(0, 2500)
+                .mapToObj(index -> new Label(index < 2400 ? "a" : "b", "name", index, 0))
+                .toList();
+        importRows(LABELS, ConflictPolicy.FAIL, labels);
+        importRows(ACCOUNTS, ConflictPolicy.FAIL, List.of(new Account("a", 0)));
+        String neighbor = EMAILS.stream()
+                .filter(email -> findShardId(email) == findShardId("a"))
+                .findFirst()
+                .orElseThrow();
+        call(SCHEDULE, new Account(neighbor, 1000));
+        call(SCHEDULE, new Account("a", 100));
+
+        List<DeletionResult> results = deletePartition(createFirstStep("a"));
+        cluster.runFor(4 * DELAY_MS);
+
+        assertEquals(
+                List.of(0, 1024, 1024, 353),
+                results.stream().map(DeletionResult::rowCount).toList());
+        assertEquals(
+                100,
+                results.stream().mapToInt(DeletionResult::scheduledCallCount).sum());
+        assertEquals(Set.copyOf(labels.subList(2400, 2500)), Set.copyOf(requests.exportTable(LABELS)));
+        assertEquals(List.of(new Account(neighbor, 1000)), requests.exportTable(ACCOUNTS));
+    }
+
+    @Test
+    void deletesARowThatABorrowerHasYetToReturn() {
+        for (String home : EMAILS) {
+            call(RUN, new Script(home, List.of(new Step(Operation.PUT_ACCOUNT, "a", null, 1))));
+
+            assertEquals(1, deletePartition(createFirstStep("a")).getFirst().rowCount(), home);
+            assertEquals(List.of(), requests.exportTable(ACCOUNTS));
+        }
+    }
+
+    /** The shard is idle, so only the cost of the empty log objects makes its next base due. */
+    @Test
+    void removesADeletedValueFromTheArchiveAfterTheNextBaseAndTheRetention() throws IOException {
+        String email = "ana-to-be-erased";
+        int retentionSteps = 40;
+        int baseIntervalSteps = 20;
+        int checkpointSteps = 3;
+        long objectCostBytes = 16 << 10;
+        SimulatedArchive archive = new SimulatedArchive(cluster, 1, new SplittableRandom(1));
+        BooleanSupplier containsEmail = () -> archive.store.objectsByName().values().stream()
+                .anyMatch(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains(email));
+        importRows(ACCOUNTS, ConflictPolicy.FAIL, List.of(new Account(email, 1)));
+        try (ArchiveWorker worker = archive.startWorker(
+                new ScriptedCommand(cluster, ScriptedCommand.Interceptor.NONE),
+                new ArchiveOptions(
+                        Slice.ALL,
+                        retentionSteps * ARCHIVE_STEP_MS,
+                        BackupOptions.DEFAULT,
+                        checkpointSteps,
+                        1 << 20,
+                        baseIntervalSteps * objectCostBytes,
+                        objectCostBytes,
+                        1 << 20),
+                () -> new ApplicationSource.ApplicationFiles(0, Map.of("jar", () -> new byte[1])))) {
+            runWorker(worker, 5);
+            deletePartition(createFirstStep(email));
+
+            runWorker(worker, retentionSteps - 5);
+            assertTrue(containsEmail.getAsBoolean());
+            runWorker(worker, 5 + baseIntervalSteps + 2 * checkpointSteps);
+            assertFalse(containsEmail.getAsBoolean());
+        }
+    }
+
+    private void runWorker(ArchiveWorker worker, int stepCount) throws IOException {
+        for (int step = 0; step < stepCount; step++) {
+            cluster.runFor(ARCHIVE_STEP_MS);
+            worker.copyBases();
+            worker.archiveLog();
+            worker.deleteUnusedObjects();
+        }
+    }
+
+    @Test
+    void refusesAnApplicationFunctionThatRunsASystemFunction() {
+        CallOutcome<DeletionResult> outcome = requests.submitCall(
+                        CALL_HOST, new Account("a", 0), requests.createRequestId(CALL_HOST))
+                .get();
+
+        assertEquals(ErrorCode.FUNCTION_FAILED, outcome.error().getErrorCode());
+    }
+
+    /** Each increment inserts a barcode. An import that took a lent account for absent would reset it. */
+    @Test
+    void losesNoIncrementAndCountsEachDeletedRowUnderFaults() {
+        FaultTest.forApplication(new ObjectKeyApplication())
+                .generateCalls(SystemFunctionsTest::generateCall)
+                .checkInvariants((database, history) -> {
+                    long deletedCount = history.getValues(DELETE_ROWS).stream()
+                            .mapToLong(DeletionResult::rowCount)
+                            .sum();
+                    assertEquals(
+                            database.readTable(ACCOUNTS).stream()
+                                    .mapToLong(Account::value)
+                                    .sum(),
+                            deletedCount + database.readTable(BARCODES).size());
+                })
+                .runSeeds(Long.getLong("firstSeed", 0), Integer.getInteger("seedCount", 3));
+    }
+
+    private static Call<?, ?> generateCall(RandomGenerator random) {
+        String email = EMAILS.get(random.nextInt(EMAILS.size()));
+        return switch (random.nextInt(6)) {
+            case 0 -> {
+                List<Account> rows = new ArrayList<>(
+                        EMAILS.stream().map(each -> new Account(each, 0)).toList());
+                Collections.shuffle(rows, random);
+                yield new Call<>(IMPORT_ROWS, createBatch(ACCOUNTS, ConflictPolicy.SKIP, rows));
+            }
+            case 1 ->
+                new Call<>(
+                        DELETE_ROWS,
+                        DeletionStep.createFirstStep(BARCODES.getPartitionKind(), random.nextInt(3), null));
+            default ->
+                new Call<>(
+                        RUN,
+                        new Script(
+                                "home" + random.nextInt(6),
+                                List.of(
+                                        new Step(Operation.INCREMENT_ACCOUNT, email, null, 0),
+                                        new Step(
+                                                Operation.ISSUE_BARCODE,
+                                                Long.toString(random.nextLong()),
+                                                null,
+                                                random.nextInt(3)))));
+        };
+    }
+
+    private int findShardId(String email) {
+        return cluster.getDirectory().findShardId(EMAIL.hashPartition(PartitionKind.computePartitionId(email)));
+    }
+
+    private <A extends Record, V extends Record> V call(TransactionFunction<A, V> function, A arguments) {
+        return requests.executeRequest(function, arguments).requireResult().getValue();
+    }
+
+    private <R extends Record> RowCounts importRows(Table<R> table, ConflictPolicy onConflict, List<R> rows) {
+        RowCounts counts = RowCounts.ZERO;
+        for (List<R> remainingRows = rows; !remainingRows.isEmpty(); ) {
+            ImportResult result = call(IMPORT_ROWS, createBatch(table, onConflict, remainingRows));
+            assertNull(result.conflict());
+            counts = counts.addCounts(result.counts());
+            remainingRows = IntStream.of(result.deferredIndexes())
+                    .mapToObj(remainingRows::get)
+                    .toList();
+        }
+        return counts;
+    }
+
+    private List<DeletionResult> deletePartition(DeletionStep firstStep) {
+        List<DeletionResult> results = new ArrayList<>();
+        for (DeletionStep step = firstStep; step != null; step = step.createNextStep(results.getLast())) {
+            results.add(call(DELETE_ROWS, step));
+        }
+        return results;
+    }
+
+    private static DeletionStep createFirstStep(String email) {
+        return DeletionStep.createFirstStep(EMAIL, PartitionKind.computePartitionId(email), email);
+    }
+
+    private static <R extends Record> RowBatch createBatch(Table<R> table, ConflictPolicy onConflict, List<R> rows) {
+        RowCodec<R> codec = table.getRowCodec();
+        ByteWriter bytes = new ByteWriter();
+        for (R row : rows) {
+            ByteWriter value = new ByteWriter();
+            codec.encodeValue(row, value);
+            bytes.writeSignedVarLong(codec.getPartitionId(row));
+            bytes.writeSignedVarLong(codec.getFirstKey(row));
+            bytes.writeSignedVarLong(codec.getSecondKey(row));
+            bytes.writeSizedBytes(value.toByteArray());
+        }
+        long homeHash = table.getPartitionKind().hashPartition(codec.getPartitionId(rows.getFirst()));
+        return new RowBatch(
+                SystemFunctions.HOME_KIND.getPartitionId(homeHash), table.getId(), onConflict, bytes.toByteArray());
+    }
+}
