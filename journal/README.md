@@ -98,6 +98,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ## Measurements
 
+- [The archive, merged reads and the change feed under faults](measurements/archive-reads-and-feed-faults.md)
 - [The archive's lag, restore rate and faults](measurements/archive.md)
 - [The load generator and the audit](measurements/benchmark.md)
 - [The change feed under faults on real processes](measurements/change-feed-faults.md)
