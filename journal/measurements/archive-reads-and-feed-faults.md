@@ -13,7 +13,7 @@ The faults were kills, pauses, resets, and full, one-way and partial partitions,
 slices, with a duplicate worker that was killed and paused like them, archived to a directory or to MinIO, which was killed too.
 
 Two thirds of the cuts were at most 150 ms before the end of a move. Each had to include every transaction that was acknowledged before its time, none that began after it, and no
-partial one. As a control, the checker reported cuts whose time was wrong by 30 ms.
+partial one. The calls' latency limits the check of the time: in a control, it reported only one of four cuts whose time was wrong by 30 ms.
 
 | Test | Size | Violations |
 |---|---|---|
