@@ -22,8 +22,9 @@ public abstract class AbstractTransactionContext implements TransactionContext {
     protected abstract <R extends Record> void putRow(
             Table<R> table, long partitionId, long firstKey, long secondKey, R row);
 
+    /** Returns null for a value for which {@link EncodedKey#collidesWithRow} of key is true. key is null if it has no digest. */
     protected abstract <R extends Record> @Nullable R getRow(
-            Table<R> table, long partitionId, long firstKey, long secondKey);
+            Table<R> table, long partitionId, long firstKey, long secondKey, @Nullable EncodedKey key);
 
     protected abstract void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey);
 
@@ -35,25 +36,28 @@ public abstract class AbstractTransactionContext implements TransactionContext {
 
     @Override
     public final <R extends Record> @Nullable R get(Table<R> table, long partitionId, long firstKey, long secondKey) {
-        return getRow(requireIntegerKeys(table, 2), partitionId, firstKey, secondKey);
+        return getRow(requireIntegerKeys(table, 2), partitionId, firstKey, secondKey, null);
     }
 
     @Override
     public final <R extends Record> @Nullable R get(Table<R> table, long partitionId, long key) {
-        return getRow(requireIntegerKeys(table, 1), partitionId, key, 0);
+        return getRow(requireIntegerKeys(table, 1), partitionId, key, 0, null);
     }
 
     @Override
     public final <R extends Record> @Nullable R get(Table<R> table, long partitionId) {
-        return getRow(requireIntegerKeys(table, 0), partitionId, 0, 0);
+        return getRow(requireIntegerKeys(table, 0), partitionId, 0, 0, null);
     }
 
     @Override
     public final <R extends Record> @Nullable R get(Table<R> table, Object partitionId, Object... keys) {
         EncodedKey key = encodeKey(table, partitionId, keys);
-        return hasCollision(table, key)
-                ? null
-                : getRow(table, key.getPartitionId(), key.getFirstKey(), key.getSecondKey());
+        return getRow(
+                table,
+                key.getPartitionId(),
+                key.getFirstKey(),
+                key.getSecondKey(),
+                table.getKeyLayout().hasOriginals() ? key : null);
     }
 
     @Override

@@ -129,7 +129,8 @@ final class MapDatabase extends AbstractTransactionContext {
     }
 
     @Override
-    protected <R extends Record> R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
+    protected <R extends Record> R getRow(
+            Table<R> table, long partitionId, long firstKey, long secondKey, EncodedKey encodedKey) {
         cost.getCount++;
         RowKey key = new RowKey(table.getId(), partitionId, firstKey, secondKey);
         int borrowedCount = borrowedKeys.size();

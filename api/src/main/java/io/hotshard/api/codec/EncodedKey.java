@@ -33,12 +33,12 @@ public final class EncodedKey {
         }
     }
 
-    /** Returns whether the row that is stored under these integers has another key. It advances value. */
+    /** Returns whether the row that is stored under these integers has another key. It does not advance value. */
     public boolean collidesWithRow(ByteReader value) {
         return differsFromPrefix(value, originals.getLength());
     }
 
-    /** Returns whether a row with this partition's hash has another partition ID. It advances value. */
+    /** Returns whether a row with this partition's hash has another partition ID. It does not advance value. */
     public boolean collidesWithPartition(ByteReader value) {
         return differsFromPrefix(value, partitionIdLength);
     }
@@ -48,8 +48,11 @@ public final class EncodedKey {
         if (length == 0) {
             return false;
         }
+        int startOffset = value.getPosition();
+        int valueLength = value.getRemainingBytes();
         int storedLength = value.readLength();
         int offset = value.getPosition();
+        value.wrap(value.getArray(), startOffset, valueLength);
         return storedLength < length
                 || !Arrays.equals(value.getArray(), offset, offset + length, originals.getArray(), 0, length);
     }

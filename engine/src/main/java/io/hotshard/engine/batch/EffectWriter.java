@@ -57,16 +57,13 @@ public final class EffectWriter implements EffectSink {
     @Override
     public void putRow(
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-        putRow(
-                scratchPut.setKey(partitionHash, tableId, firstKey, secondKey).setValue(Effect.PUT, offset, length),
-                value);
+        scratchPut.setKey(partitionHash, tableId, firstKey, secondKey).setValue(Effect.PUT, offset, length);
+        deleteCollidingRow(scratchPut, value);
+        putRow(scratchPut, value);
     }
 
-    /** Applies a PUT whose value is in values. Passing one object is cheaper than saving its fields around each call. */
+    /** Applies a PUT whose value is in values, without {@link #deleteCollidingRow}. Passing one object is cheaper than saving its fields around each call. */
     public void putRow(Effect put, byte[] values) {
-        if (originalKeys.isDeclared(put.tableId)) {
-            deleteCollidingRow(put, values);
-        }
         if (rangeCopy != null && isInRange(rangeCopy.range(), put.partitionHash, put.tableId, values, put.offset)) {
             rangeCopy
                     .sink()
@@ -97,8 +94,8 @@ public final class EffectWriter implements EffectSink {
     }
 
     /** A write set or a loan merges the deletion of a row with the insertion of one that has its digests. The feed needs both. */
-    private void deleteCollidingRow(Effect put, byte[] values) {
-        if (originalKeys.replacesOtherRow(put, values)) {
+    public void deleteCollidingRow(Effect put, byte[] values) {
+        if (originalKeys.isDeclared(put.tableId) && originalKeys.replacesOtherRow(put, values)) {
             deleteRow(put.partitionHash, put.tableId, put.firstKey, put.secondKey);
         }
     }

@@ -48,6 +48,7 @@ final class AccessSet {
 
     private int accessCount;
     private int writeCount;
+    private boolean hasDeletion;
     /** The length of each written row's latest value. The rest of values has been replaced. */
     private int writtenBytes;
     /** Bit tableId % 64 is set for each accessed table, which spares most first accesses a search. */
@@ -71,6 +72,7 @@ final class AccessSet {
         }
         accessCount = 0;
         writeCount = 0;
+        hasDeletion = false;
         writtenBytes = 0;
         tableBits = 0;
         accessesByKey = null;
@@ -83,6 +85,11 @@ final class AccessSet {
 
     int getAccessCount() {
         return accessCount;
+    }
+
+    /** Returns whether the function has deleted a row, even if it has put it again. */
+    boolean hasDeletion() {
+        return hasDeletion;
     }
 
     RowAccess getAccess(int index) {
@@ -153,6 +160,7 @@ final class AccessSet {
             }
             writeCount++;
         }
+        hasDeletion |= type == RowAccess.DELETE;
         access.type = type;
         access.offset = offset;
         access.length = endOffset - offset;

@@ -124,19 +124,29 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     }
 
     @Override
-    protected <R extends Record> @Nullable R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
+    protected <R extends Record> @Nullable R getRow(
+            Table<R> table, long partitionId, long firstKey, long secondKey, @Nullable EncodedKey key) {
         if (table.isLendable()) {
             return decodeRow(
                     table,
                     partitionId,
                     firstKey,
                     secondKey,
-                    readLendableValue(table, partitionId, firstKey, secondKey));
+                    hideOtherRow(key, readLendableValue(table, partitionId, firstKey, secondKey)));
         }
         RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
-        return entry != null
-                ? RowCache.readRow(table, entry)
-                : readUncachedRow(table, partitionId, firstKey, secondKey);
+        if (entry == null) {
+            return readUncachedRow(table, partitionId, firstKey, secondKey, key);
+        }
+        // A cached row has the originals of its stored value.
+        return key != null && hideOtherRow(key, readEncodedRow(table, partitionId, firstKey, secondKey)) == null
+                ? null
+                : RowCache.readRow(table, entry);
+    }
+
+    /** Returns null if value belongs to another row with the digests of key. */
+    private static @Nullable ByteReader hideOtherRow(@Nullable EncodedKey key, @Nullable ByteReader value) {
+        return key != null && value != null && key.collidesWithRow(value) ? null : value;
     }
 
     @Override
@@ -209,15 +219,15 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     }
 
     private <R extends Record> @Nullable R readUncachedRow(
-            Table<R> table, long partitionId, long firstKey, long secondKey) {
+            Table<R> table, long partitionId, long firstKey, long secondKey, @Nullable EncodedKey key) {
         RowAccess access = findAccess(table, partitionId, firstKey, secondKey);
         if (access != null) {
-            return decodeRow(table, partitionId, firstKey, secondKey, readValue(access));
+            return decodeRow(table, partitionId, firstKey, secondKey, hideOtherRow(key, readValue(access)));
         }
         long partitionHash = resolvePartition(table, partitionId);
         recordColdAccess(table, partitionId, partitionHash, firstKey, secondKey);
         ByteReader value = readStoredValue(partitionHash, table.getId(), firstKey, secondKey);
-        R row = decodeRow(table, partitionId, firstKey, secondKey, value);
+        R row = decodeRow(table, partitionId, firstKey, secondKey, hideOtherRow(key, value));
         if (row != null && unknownFields.isEmpty()) {
             rowCache.offerRow(table, partitionId, partitionHash, firstKey, secondKey, row);
         }

@@ -33,6 +33,10 @@ public final class WriteApplier {
         if (write.borrowedRow != null) {
             write.borrowedRow.writeValue(write, values, write.offset, getValueLength(write));
         } else if (write.type == RowAccess.PUT) {
+            // Without a deletion, each put has found its own originals or no row.
+            if (accessSet.hasDeletion()) {
+                effects.deleteCollidingRow(write, values);
+            }
             effects.putRow(write, values);
         } else {
             effects.deleteRow(write.partitionHash, write.tableId, write.firstKey, write.secondKey);
