@@ -88,6 +88,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Slow leaders hand over](design/slow-leaders.md)
 - [Stored formats across releases](design/stored-formats.md)
 - [Streams of calls, with credits](design/streams.md)
+- [String, UUID and byte[] keys](design/string-keys.md)
 - [Threads, sockets, batches and JVM options of a node](design/threading.md)
 - [Named, scoped tokens](design/tokens.md)
 - [Rollback, pause and appended nested fields](design/undoing-a-deploy.md)

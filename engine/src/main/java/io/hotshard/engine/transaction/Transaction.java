@@ -418,7 +418,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     /** Writes a row's value as the running version encodes it, whichever has stored it. Returns false if there is no row. */
     <R extends Record> boolean tryEncodeCurrentRow(
             Table<R> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
-        R row = getRow(table, partitionId, firstKey, secondKey);
+        R row = getRow(table, partitionId, firstKey, secondKey, null);
         if (row != null) {
             table.getRowCodec().encodeValue(row, output);
         }
