@@ -14,6 +14,9 @@ Two or three of three shards then needed `recover`.
 | Ignore replicas without a leader | A restarted replica knows none at first, so the node would be ready as soon as its fastest replica is verified. |
 | A second probe for rolling updates | Orchestrators have one readiness probe. |
 
+The first fix kept a result that an emptied node had derived from the initial cluster state. That state gives a reserved or added node no replica,
+so the node was ready at once, and stayed ready while its isolated shard caught up (3 of 3 restarts). Such a node now waits up to 30 s for a later state, and keeps no result without one.
+
 A cold start needs all nodes to run at once, as before: a lone node cannot tell it from a partition during a rolling update.
 
 **Tests.** `ReadinessTest`, `RejoinMonitorTest`. In the original scenario, with 30 MB behind a link of 16 Mbit/s, the node was ready only with four verified replicas, and the cluster stayed healthy.

@@ -103,6 +103,7 @@ final class HealthRoutes {
 
     private boolean isRejoining(NodeStatus status) {
         return rejoinMonitor.isRejoining(
+                status.directoryVersion(),
                 status.shards().stream().collect(Collectors.toMap(ShardStatus::shardId, ShardStatus::replica)));
     }
 

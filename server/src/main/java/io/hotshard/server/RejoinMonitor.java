@@ -1,5 +1,6 @@
 package io.hotshard.server;
 
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
@@ -19,21 +20,25 @@ final class RejoinMonitor {
     private final int nodeId;
     private final LongSupplier clockNs;
     private final Map<Integer, Long> leaderlessSinceNsByShardId = new HashMap<>();
+    private final long startNs;
     private boolean hasRejoined;
 
     RejoinMonitor(int nodeId, LongSupplier clockNs) {
         this.nodeId = nodeId;
         this.clockNs = clockNs;
+        this.startNs = clockNs.getAsLong();
     }
 
-    /** replicasByShardId has all replicas of the node, including arbiters and that of the directory. */
-    synchronized boolean isRejoining(Map<Integer, ReplicaStatus> replicasByShardId) {
-        hasRejoined |= replicasByShardId.values().stream().allMatch(this::isVerifiedVoter);
+    /** replicasByShardId has the node's replicas in the cluster state of stateVersion, including arbiters and the directory's. */
+    synchronized boolean isRejoining(long stateVersion, Map<Integer, ReplicaStatus> replicasByShardId) {
+        // An emptied node starts with the initial state, which lacks the replicas that the node has got since.
+        boolean knowsReplicas = stateVersion > ClusterState.INITIAL_VERSION;
+        hasRejoined |= knowsReplicas && replicasByShardId.values().stream().allMatch(this::isVerifiedVoter);
         if (hasRejoined) {
             return false;
         }
         long nowNs = clockNs.getAsLong();
-        boolean isRejoining = false;
+        boolean isRejoining = !knowsReplicas && nowNs - startNs < LEADER_TIMEOUT.toNanos();
         for (Map.Entry<Integer, ReplicaStatus> entry : replicasByShardId.entrySet()) {
             if (entry.getValue().leaderNodeId() == Frames.NO_NODE) {
                 leaderlessSinceNsByShardId.putIfAbsent(entry.getKey(), nowNs);
