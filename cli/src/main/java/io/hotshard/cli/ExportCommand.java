@@ -1,6 +1,7 @@
 package io.hotshard.cli;
 
 import io.hotshard.api.Table;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.cluster.backup.Backup;
@@ -67,6 +68,19 @@ final class ExportCommand extends BaseCommand {
         System.setOut(System.err);
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+        try {
+            exportRows(output);
+        } catch (MalformedDataException e) {
+            throw new IOException(
+                    "a row of table " + tableName + " cannot be decoded: " + e.getMessage()
+                            + "; if a rolled back version wrote it, pass that version's jar with --application",
+                    e);
+        }
+        output.flush();
+        return SUCCESS;
+    }
+
+    private void exportRows(OutputStream output) throws IOException {
         if (backupDirectory != null) {
             Backup backup = RestoreCommand.openBackup(backupDirectory, Progress.NONE);
             exportBackup(backup, new ApplicationArchive(backup).resolveTable(tableName, applicationJar), output);
@@ -76,8 +90,6 @@ final class ExportCommand extends BaseCommand {
         } else {
             throw createUsageError("Missing required option: '--cluster=FILE' or '--backup=DIR'");
         }
-        output.flush();
-        return SUCCESS;
     }
 
     private <R extends Record> void exportCluster(ClusterFile cluster, Table<R> table, OutputStream output) {

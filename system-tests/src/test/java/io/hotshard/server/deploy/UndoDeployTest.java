@@ -113,6 +113,9 @@ final class UndoDeployTest {
                                 Map.of(),
                                 "{\"tables\": [\"counters\"], \"snapshot\": true, \"exitWhenIdle\": true}")
                         .getText());
+        assertContains(
+                "pass that version's jar with --application",
+                runCommand(1, "export", "counters", "--partition", "counter:1003"));
         runCommand(0, "deploy", jarFile);
         assertEquals("BLUE", cluster.readCounter(1, 1003).path("color").asText());
     }
