@@ -29,6 +29,9 @@ public final class CsvSource implements RowSource {
     /** An empty cell without quotes is null. */
     record Row(long lineNumber, List<@Nullable String> cells) {}
 
+    /** If isPadded, a space follows it in the header, so the spaces around unquoted cells are not data. */
+    private record Delimiter(char character, boolean isPadded) {}
+
     private final CsvParser parser;
     private final CsvColumns columns;
     private @Nullable LineException deferredError;
@@ -46,12 +49,13 @@ public final class CsvSource implements RowSource {
         if (reader.read() != BYTE_ORDER_MARK) {
             reader.reset();
         }
-        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(findDelimiter(reader));
+        Delimiter delimiter = findDelimiter(reader);
         parser = CsvFactory.builder()
                 .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
+                .configure(CsvParser.Feature.TRIM_SPACES, delimiter.isPadded())
                 .build()
                 .createParser(reader);
-        parser.setSchema(schema);
+        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter.character()));
         Row header = readRow();
         if (header == null) {
             throw new LineException(1, "the CSV input has no header");
@@ -60,14 +64,14 @@ public final class CsvSource implements RowSource {
     }
 
     /** No column name contains a delimiter, so the first one in the header is the input's. */
-    private static char findDelimiter(BufferedReader reader) throws IOException {
-        reader.mark(MAX_HEADER_CHARS);
-        char delimiter = ',';
+    private static Delimiter findDelimiter(BufferedReader reader) throws IOException {
+        reader.mark(MAX_HEADER_CHARS + 1);
+        Delimiter delimiter = new Delimiter(',', false);
         boolean hasName = false;
         for (int index = 0; index < MAX_HEADER_CHARS; index++) {
             int character = reader.read();
             if (DELIMITERS.indexOf(character) >= 0) {
-                delimiter = (char) character;
+                delimiter = new Delimiter((char) character, reader.read() == ' ');
                 break;
             } else if (character < 0 || (hasName && (character == '\n' || character == '\r'))) {
                 break;

@@ -67,6 +67,8 @@ final class RowSourceTest {
         assertEquals(EXPECTED_ROWS, readRows(openCsv(spreadsheet.getBytes(UTF_8), UTF_8)));
         assertEquals(
                 EXPECTED_ROWS, readRows(openCsv(spreadsheet.replace(';', '\t').getBytes(UTF_16), UTF_16)));
+        String padded = "fanId, code, name, note, isPaid, seats\n2, b, \"\", , f, []";
+        assertEquals(EXPECTED_ROWS.subList(1, 2), readRows(openCsv(padded.getBytes(UTF_8), UTF_8)));
         assertEquals(EXPECTED_ROWS, readRows(openJsonLines("\uFEFF" + String.join("\r\n \r\n", EXPECTED_ROWS))));
     }
 
