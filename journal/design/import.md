@@ -24,3 +24,20 @@ Only the chosen ones were built. The others were rejected by reasoning.
   with `replace` one row. `RecordJson.parseRow` refuses them.
 - A strict decoder fails a whole buffer ahead of the parser, and so cannot name the line. Undecodable bytes become an unpaired surrogate instead.
 - A nested JSON cell is parsed alone first. Otherwise `[1],"price":2` would set another field.
+
+## Measurements
+All on four cores of a shared machine, which the command and the nodes divided, without warm-up. Each is one run.
+
+| Run | Result |
+|---|---|
+| 3 million orders, 429 MB of JSON Lines, into one node with two shards | 6.0 s after the command had connected, 71 MB/s; 7.4 s under a profiler. The export equalled the input. |
+| The same rows again as 177 MB of CSV, all identical | 6.3 s |
+| 1 million orders of one event, into three replicas | 8.4 s. One partition has one pending call. |
+| 200,000 lines for the 2,000 wallets of a running `churn` at 3,000 attempts/s, with `skip`; then `delete-partition` of 500,000 orders | 1.6 s and under 6 s. The audit passed. The cores were saturated, so the latencies say nothing. |
+
+The command took half its 16 s of CPU time to parse and encode, about 2.7 µs a row, and a fifth to compile. No method had over 6%. So 150 MB/s needs
+about three cores for parsing.
+
+Of 108 rewritten forms of two samples, two gave other rows without an error. With a space after each delimiter, strings and keys kept it; such files are now trimmed.
+With every cell quoted, an optional string is empty instead of null, which is PostgreSQL's rule and stays. A file from PostgreSQL 15's `COPY`, with
+NULL, empty strings, line breaks, `NaN` and the lowest `bigint`, gave its rows.

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Outcome;
+import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.link.LinkMessage;
@@ -409,6 +410,20 @@ final class LoanScenarioTest {
                 scenario.cluster.getRequests().exportTable(COUNTERS).stream()
                         .map(Counter::key)
                         .toList());
+    }
+
+    @Test
+    void deletesPartitionOnlyAfterTheReturnOfAnInsertedRow() {
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.cluster.getEvents().schedule(500 * EventQueue.MS, returns::releaseFrames);
+        Requests requests = scenario.cluster.getRequests();
+
+        requests.executeRequest(
+                SystemFunctions.DELETE_ROWS,
+                SystemFunctions.DeletionStep.createFirstStep(COUNTERS.getPartitionKind(), counter.partitionId(), null));
+
+        assertEquals(List.of(), requests.exportTable(COUNTERS));
     }
 
     private HeldFrames holdRecallsOfNextOwner() {

@@ -189,16 +189,6 @@ final class SystemFunctionsTest {
         assertEquals(List.of(new Account(neighbor, 1000)), requests.exportTable(ACCOUNTS));
     }
 
-    @Test
-    void deletesARowThatABorrowerHasYetToReturn() {
-        for (String home : EMAILS) {
-            call(RUN, new Script(home, List.of(new Step(Operation.PUT_ACCOUNT, "a", null, 1))));
-
-            assertEquals(1, deletePartition(createFirstStep("a")).getFirst().rowCount(), home);
-            assertEquals(List.of(), requests.exportTable(ACCOUNTS));
-        }
-    }
-
     /** The shard is idle, so only the cost of the empty log objects makes its next base due. */
     @Test
     void removesADeletedValueFromTheArchiveAfterTheNextBaseAndTheRetention() throws IOException {
