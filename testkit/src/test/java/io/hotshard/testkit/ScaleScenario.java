@@ -13,6 +13,7 @@ import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.testkit.CrowdApplication.Count;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class ScaleScenario implements AutoCloseable {
     static final long SALE_EVENT_ID = 0;
     static final int ZONE_COUNT = 3;
+
+    /** Otherwise the load pauses while the controller works, which makes the test several times faster. */
+    private static final boolean HAS_CONTINUOUS_LOAD = System.getProperty("simulation.nodeCount") != null;
 
     private static final int FULL_NODE_COUNT = 1_000;
     private static final int FULL_SALE_NODE_COUNT = 300;
@@ -197,6 +202,43 @@ final class ScaleScenario implements AutoCloseable {
                 sumTerms() - startTermSum,
                 pendingCalls.isEmpty() ? 0 : (endNs - pendingCalls.getFirst().startNs) / EventQueue.MS,
                 control.getState());
+    }
+
+    void waitForArbiters(List<SimulatedNode> lostNodes) {
+        waitUntilAllShards("arbiters", (_, shard) -> lostNodes.stream()
+                .noneMatch(node -> shard.replicas().listVoterNodeIds().contains(node.getNodeId())));
+    }
+
+    /** Waits until no shard has an arbiter or depends on one zone. */
+    void waitUntilSpread() {
+        waitUntilAllShards(
+                "spreading",
+                (state, shard) -> shard.replicas().arbiterNodeIds().isEmpty()
+                        && new ZoneSpread(state, shard.getDataNodeIds()).findCriticalZone().isEmpty());
+    }
+
+    void waitUntilAllShards(String activity, BiPredicate<ClusterState, ShardRecord> condition) {
+        for (int second = 0; ; second++) {
+            ClusterState state = control.getState();
+            List<ShardRecord> pendingShards = state.getShards().stream()
+                    .filter(shard -> !shard.replicas().isStable() || !condition.test(state, shard))
+                    .toList();
+            if (pendingShards.isEmpty()) {
+                return;
+            }
+            assertTrue(second < ControlledCluster.TIMEOUT_MS / 1_000, () -> activity + " left " + pendingShards);
+            runSecond(activity, pendingShards.size());
+        }
+    }
+
+    /** With continuous load, it prints a row that starts with activity and progressCount. */
+    void runSecond(String activity, int progressCount) {
+        if (HAS_CONTINUOUS_LOAD) {
+            System.out.printf("  %-12s%5d  %s%n", activity, progressCount, runLoad(1, 1).formatRow());
+        } else {
+            cluster.runFor(1_000);
+            gaps.forgetLastOrders();
+        }
     }
 
     /** Waits for all calls, and checks the busiest events' order counts against the results and NOT_APPLIED errors. */

@@ -7,6 +7,7 @@ import io.hotshard.cluster.directory.ShardRecord;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +21,9 @@ final class TourTest {
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 39);
     private static final TourDates DATES = new TourDates(Integer.getInteger("simulation.loadPercent", 1) / 100.0);
     private static final int MAX_ISOLATION_MS = 10_000;
+    /** Exceeds repairDelayMs. */
+    private static final int REPAIR_SECOND_COUNT = 22;
+
     private static final int MAX_GAP_MS = 1_500;
     private static final int MAX_LATENCY_MS = 500;
 
@@ -27,7 +31,9 @@ final class TourTest {
         SALE_STARTS(1),
         ZONE_LOST(2),
         ZONE_STAYS_LOST(1),
-        ZONE_RETURNS(2);
+        SURVIVOR_RESTARTS(2),
+        ZONE_RETURNS(2),
+        REPLICAS_ARE_SPREAD(1);
 
         final int secondCount;
 
@@ -57,11 +63,7 @@ final class TourTest {
                 "%-21s%s | gap: date wallet shard | leaders%n", NODE_COUNT + " nodes, 3 zones", ScaleReport.HEADER);
         List<SimulatedNode> lostNodes = SCENARIO.listNodesInLeaderZone();
         for (Step step : Step.values()) {
-            if (step == Step.ZONE_LOST) {
-                lostNodes.forEach(node -> node.crashProcess(true));
-            } else if (step == Step.ZONE_RETURNS) {
-                lostNodes.forEach(SimulatedNode::startProcess);
-            }
+            injectFaults(step, lostNodes);
             REPORTS.put(step, SCENARIO.runLoad(1, step.secondCount));
             GAPS.put(step, SCENARIO.gaps.takeMaximums());
             LEADER_NODE_IDS.put(step, listLeaderNodeIds());
@@ -95,7 +97,7 @@ final class TourTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ZONE_STAYS_LOST", "ZONE_RETURNS"})
+    @EnumSource(names = {"ZONE_STAYS_LOST", "ZONE_RETURNS", "REPLICAS_ARE_SPREAD"})
     void answersAllCallsPromptly(Step step) {
         REPORTS.get(step).assertPromptAnswers(MAX_LATENCY_MS);
     }
@@ -104,6 +106,24 @@ final class TourTest {
     void leadsOneSharedShardOnEachSurvivor() {
         List<Integer> nodeIds = LEADER_NODE_IDS.get(Step.ZONE_STAYS_LOST);
         assertEquals(nodeIds.stream().distinct().toList(), nodeIds);
+    }
+
+    private static void injectFaults(Step step, List<SimulatedNode> lostNodes) {
+        switch (step) {
+            case ZONE_LOST -> lostNodes.forEach(node -> node.crashProcess(true));
+            case SURVIVOR_RESTARTS -> {
+                SCENARIO.waitForArbiters(lostNodes);
+                SimulatedNode node = SCENARIO.getLeaderNode(ScaleScenario.SALE_EVENT_ID);
+                node.crashProcess(false);
+                node.startProcess();
+            }
+            case ZONE_RETURNS -> {
+                IntStream.range(0, REPAIR_SECOND_COUNT).forEach(second -> SCENARIO.runSecond("outage", second));
+                lostNodes.forEach(SimulatedNode::startProcess);
+            }
+            case REPLICAS_ARE_SPREAD -> SCENARIO.waitUntilSpread();
+            default -> {}
+        }
     }
 
     private static List<Integer> listLeaderNodeIds() {

@@ -2,13 +2,9 @@ package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.cluster.directory.ZoneSpread;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,8 +15,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class ZoneLossTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 39);
-    /** Otherwise the load pauses while the controller works, which makes the test several times faster. */
-    private static final boolean HAS_CONTINUOUS_LOAD = System.getProperty("simulation.nodeCount") != null;
 
     private static final int MAX_GAP_MS = 1_500;
     private static final long ORDINARY_EVENT_ID = 100;
@@ -88,8 +82,7 @@ final class ZoneLossTest {
                 lostNodes.forEach(node -> node.crashProcess(true));
             }
             case SURVIVORS_RESTART -> {
-                waitUntilAllShards(
-                        "arbiters", (_, shard) -> hasNoLostNode(shard.replicas().listVoterNodeIds()));
+                SCENARIO.waitForArbiters(lostNodes);
                 for (SimulatedNode node : List.of(
                         SCENARIO.getLeaderNode(ScaleScenario.SALE_EVENT_ID),
                         SCENARIO.getLeaderNode(ORDINARY_EVENT_ID))) {
@@ -98,42 +91,15 @@ final class ZoneLossTest {
                 }
             }
             case ZONE_RETURNS -> {
-                waitUntilAllShards("repairs", (_, shard) -> shard.isGeneral() || hasNoLostNode(shard.getDataNodeIds()));
+                SCENARIO.waitUntilAllShards("repairs", (_, shard) -> shard.isGeneral() || hasNoLostNode(shard.getDataNodeIds()));
                 lostNodes.forEach(SimulatedNode::startProcess);
             }
-            case REPLICAS_ARE_SPREAD ->
-                waitUntilAllShards(
-                        "spreading",
-                        (state, shard) -> shard.replicas().arbiterNodeIds().isEmpty()
-                                && new ZoneSpread(state, shard.getDataNodeIds())
-                                        .findCriticalZone()
-                                        .isEmpty());
+            case REPLICAS_ARE_SPREAD -> SCENARIO.waitUntilSpread();
             default -> {}
         }
     }
 
     private static boolean hasNoLostNode(List<Integer> nodeIds) {
         return lostNodes.stream().noneMatch(node -> nodeIds.contains(node.getNodeId()));
-    }
-
-    private static void waitUntilAllShards(String activity, BiPredicate<ClusterState, ShardRecord> condition) {
-        for (int second = 0; ; second++) {
-            ClusterState state = SCENARIO.control.getState();
-            List<ShardRecord> pendingShards = state.getShards().stream()
-                    .filter(shard -> !shard.replicas().isStable() || !condition.test(state, shard))
-                    .toList();
-            if (pendingShards.isEmpty()) {
-                return;
-            }
-            assertTrue(second < ControlledCluster.TIMEOUT_MS / 1_000, () -> activity + " left " + pendingShards);
-            if (HAS_CONTINUOUS_LOAD) {
-                System.out.printf(
-                        "  %-12s%5d  %s%n",
-                        activity, pendingShards.size(), SCENARIO.runLoad(1, 1).formatRow());
-            } else {
-                SCENARIO.control.cluster.runFor(1_000);
-                SCENARIO.gaps.forgetLastOrders();
-            }
-        }
     }
 }
