@@ -344,6 +344,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)
+- [Leaders moved to slow nodes, and stayed there](bugs/replication/leaders-move-to-slow-nodes.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)

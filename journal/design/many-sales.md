@@ -64,6 +64,19 @@ simulated time. No call failed, each survivor led at most one shared shard, and 
 
 The model's stalls do not depend on load, so it is optimistic about nodes with that many packets. The outage was too short for the controller to act.
 
+The test's outage now lasts for about 35 s. `scripts/simulate tour 90 1 3` ran it once, with 14,300 paid orders/s and 27,000 other calls/s. No call failed, and the audit passed.
+
+| Step | Paid p99, ms | Longest gap: any date; any wallet shard |
+|---|---|---|
+| The zone loses power | 306 | 254; 273 |
+| The hottest leader restarts, once all shards have arbiters, about 7 s later | 134 | 168; 219 |
+| 22 more seconds of the outage | 99 to 157 in each second | Not separated from the next step |
+| The zone returns | 98 | 162; 188 |
+| The spread is restored, 8 s later | 107 | 132; 123 |
+
+No shared shard changed its leader at the return. A restarted survivor stops its shards until it has caught up, because each commit needs both remaining copies. That
+probably explains a gap of 2 s in `scripts/simulate zone-loss 1000`, whose shard logs 30 times as much. Real servers add the start of the JVM.
+
 Six real nodes with six general shards ran on four shared cores, once each:
 
 | Command for 50 dates | Seconds |
@@ -73,7 +86,8 @@ Six real nodes with six general shards ran on four shared cores, once each:
 | `isolate` during `bench tour` at 1,500 and 3,000 attempts/s. Both audits passed, but the paid p99 of a second reached 3.1 s, and the generator lagged. | 16.5; 23.0 |
 | `restore` of 8 MB, while backups lacked the rates, so that each date got its own shard in turn | 77 |
 
-A backup now lists the rates, and `restore` sends one command. The cause of the high p99 during the real moves is unknown. On 39 simulated nodes, the same moves
+A backup now lists the rates, and `restore` sends one command. The high p99 during the real moves was probably a lack of CPU time: seven JVMs were still compiling on four cores, and their warm-ups had
+completed no call. On six cores and with only the first compiler, the same command at 1,500 attempts/s took 7.5 s, and no second's paid p99 exceeded 104 ms. On 39 simulated nodes, the same moves
 at 4,700 purchases/s kept every second's p99 at 102 ms or less.
 
 ## Limits

@@ -72,6 +72,29 @@ The 200 ms hold of [uncontended grants](loans-from-several-owners.md) concerns o
 difference against 50 ms: 59/112 and 55/99 against 58/109 and 59/108 in two seconds, and 64/135 and 67/135 against 64/145 and 63/138 with 20,000 fans.
 That model's leaders were not saturated, which is the case that it was added for.
 
+## A failed or overloaded hot leader
+
+**A kill.** Seven local nodes sold 8 dates from two shards through shared relays. Some paid orders took up to 530 ms after a leader's kill, and the barrier was suspected.
+But the relays' timestamps showed that the successor answered their probes 90 to 130 ms after its election if its JVM had never led, and after 7 ms otherwise. Those runs had `warmUpMs=0`.
+
+| The successor | Slowest paid order in each run, ms |
+|---|---|
+| Has never led, and had no warm-up | 315; 532; 387 |
+| Has led before | 91; 132 |
+| Has never led, and had 14 s of warm-up | 95; 113 |
+
+**Overload.** On 39 simulated nodes with 20,000 fans, all CPU costs of the hottest leader were multiplied. These are the last second's figures of one seed.
+
+| Factor | Share of its load that it completes | Its paid p99, ms | That of the other shards' dates |
+|---|---|---|---|
+| 1 | All | 45 | 58 |
+| 16 | All | 649 | 117 |
+| 32 | 39% | 3,209 | 159 |
+| 64 | 12% | 6,934 | 1,197, and rising |
+
+So a backlog of calls alone does not spread, as those calls hold no wallets. A node that cannot even keep up with its packets probably holds each wallet for longer and longer.
+Nothing bounds that but a transfer of leadership, since an owner never takes a row back on a timeout.
+
 ## What failed
 
 The client first counted any call on the relay's connection as another shard's. A relay in a small cluster also leads a shard, whose direct

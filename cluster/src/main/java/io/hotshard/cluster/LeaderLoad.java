@@ -55,12 +55,24 @@ final class LeaderLoad {
 
     /**
      * Returns the most calls per second that other leaders may have on a thread with capacityRatio times this one's capacity,
-     * so that this leader gains by moving there, and no busier leader displaces it.
+     * so that this leader gains by moving there. {@link #computeMaxDestinationRate} then does not let it return.
      */
     long computeMaxCompetingRate(double capacityRatio) {
         long competingRate = getCompetingCallsPerSecond();
         long spareRate = (long) (capacityRatio * (callsPerSecond + competingRate)) - callsPerSecond;
-        return Math.max(competingRate, Math.min(spareRate, callsPerSecond));
+        return Math.max(competingRate, spareRate);
+    }
+
+    /**
+     * Returns the most calls per second that other leaders may have on a thread with speedRatio times this one's speed, if this leader
+     * is to leave for it. That thread then is no busier than this one would be with half of its other load. The result can be negative.
+     */
+    long computeMaxDestinationRate(double speedRatio) {
+        return (long) (speedRatio * (callsPerSecond + getCompetingCallsPerSecond() / 2)) - callsPerSecond;
+    }
+
+    boolean isThreadHeavilyLoaded() {
+        return thread.getCallsPerSecond() >= HEAVY_CALLS_PER_SECOND;
     }
 
     /** Returns whether a faster CPU would shorten this leader's replies noticeably. */

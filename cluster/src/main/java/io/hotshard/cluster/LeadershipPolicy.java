@@ -2,6 +2,7 @@ package io.hotshard.cluster;
 
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;
@@ -132,7 +133,7 @@ final class LeadershipPolicy {
         // Only a new leader leaves because it is warming up, or else the first warm node would get all shards.
         boolean isColdSuccessor = warmingUp.getAsBoolean() && nowNs < successionEndNs;
         if (!electable || isColdSuccessor || (unsuitable && servingNs >= MIN_LEADERSHIP_NS)) {
-            replica.transferLeadership(Frames.NO_NODE);
+            startTransfer(Frames.NO_NODE, Long.MAX_VALUE, "this node should not lead");
         } else if (canMove(nowNs) && !moveToFasterNode(nowNs)) {
             moveToBetterNode(quiet, nowNs);
         }
@@ -158,27 +159,44 @@ final class LeadershipPolicy {
 
     /**
      * Of the leaders on one thread, the one with the most calls stays. The others leave for a node with at most half
-     * the load, and return only to one with no more load than their own, so no transfer causes its reverse.
+     * the load, or less if it is slower, and return only to one with no more load than their own, so no transfer causes its reverse.
      */
     private void moveToBetterNode(boolean quiet, long nowNs) {
         long competingLoad = load.getCompetingCallsPerSecond();
         boolean isPreferred = replica.getLeaderNodeId() == preferredNodeId;
         if (!isPreferred && nowNs < reorderDeadlineNs && !speeds.isFollowerSlow(preferredNodeId)) {
-            replica.transferLeadership(preferredNodeId);
+            startTransfer(preferredNodeId, Long.MAX_VALUE, "the preferred replica has changed");
         } else if (!isPreferred && quiet && speeds.canReturnLeadership(preferredNodeId)) {
-            departForNode(preferredNodeId, competingLoad, nowNs);
+            departForNode(preferredNodeId, competingLoad, "that replica is preferred", nowNs);
         }
         if (load.hasBusierLeader()) {
-            speeds.listAdequateNodeIds().forEach(nodeId -> departForNode(nodeId, competingLoad / 2, nowNs));
+            // The stalls of a slow node cost more than sharing a lightly loaded thread.
+            for (SlowLeaderDetector.Destination destination : speeds.listDestinations(load.isThreadHeavilyLoaded())) {
+                long maxLoad = load.computeMaxDestinationRate(destination.speedRatio());
+                departForNode(destination.nodeId(), maxLoad, "its thread has busier leaders", nowNs);
+            }
         }
     }
 
-    private void departForNode(int nodeId, long maxLoad, long nowNs) {
+    private void departForNode(int nodeId, long maxLoad, String reason, long nowNs) {
         if (load.canDepart(nowNs)
-                && replica.transferLeadership(nodeId, maxLoad)
+                && startTransfer(nodeId, maxLoad, reason)
                 && load.getCompetingCallsPerSecond() > 0) {
             load.recordDeparture(nowNs);
         }
+    }
+
+    private boolean startTransfer(int nodeId, long maxLoad, String reason) {
+        boolean hasStarted = !replica.isTransferringLeadership() && replica.transferLeadership(nodeId, maxLoad);
+        if (hasStarted && !RateLimitedLog.isThreadMuted()) {
+            LOGGER.info(
+                    "shardId={} hands leadership to {}, because {}; competingCallsPerSecond={}",
+                    shardId,
+                    nodeId == Frames.NO_NODE ? "a follower" : "nodeId=" + nodeId,
+                    reason,
+                    load.getCompetingCallsPerSecond());
+        }
+        return hasStarted;
     }
 
     private void updatePreferredLeader(long nowNs) {

@@ -32,6 +32,9 @@ final class SlowLeaderDetector {
     /** Leadership returns to a replica that is at most this part of slowLeaderPercent slower. */
     private static final double RETURN_THRESHOLD_RATIO = 0.4;
 
+    /** speedRatio is the speed of nodeId divided by this replica's, or 1 if nodeId is not slow. */
+    record Destination(int nodeId, double speedRatio) {}
+
     private final IntSupplier cpuSpeed;
     private final int slowLeaderPercent;
     private List<FollowerStatus> followers = List.of();
@@ -126,22 +129,35 @@ final class SlowLeaderDetector {
         return isFasterThanFollower(nodeId, slowLeaderPercent);
     }
 
-    /** Returns the followers that are over half as fast as this replica, or only NO_NODE if all are. */
-    List<Integer> listAdequateNodeIds() {
-        List<Integer> nodeIds = followers.stream()
-                .map(FollowerStatus::nodeId)
-                .filter(nodeId -> !isFasterThanFollower(nodeId, 100))
+    /**
+     * Returns the followers to which this leader may leave a contended thread, or only NO_NODE if none is slow. One that is slow, but over
+     * half as fast as this replica, is listed only if acceptsSlowNode.
+     */
+    List<Destination> listDestinations(boolean acceptsSlowNode) {
+        if (followers.stream().noneMatch(follower -> isFollowerSlow(follower.nodeId()))) {
+            return List.of(new Destination(Frames.NO_NODE, 1));
+        }
+        return followers.stream()
+                .map(follower -> new Destination(
+                        follower.nodeId(),
+                        isFollowerSlow(follower.nodeId()) ? (double) follower.cpuSpeed() / getFollowerSpeed() : 1))
+                .filter(destination ->
+                        destination.speedRatio() == 1 || (acceptsSlowNode && destination.speedRatio() > 0.5))
+                .sorted(Comparator.comparingDouble(Destination::speedRatio).reversed())
                 .toList();
-        return nodeIds.size() == followers.size() ? List.of(Frames.NO_NODE) : nodeIds;
     }
 
     boolean canReturnLeadership(int nodeId) {
         return !isFasterThanFollower(nodeId, RETURN_THRESHOLD_RATIO * slowLeaderPercent);
     }
 
-    /** Uses the speed that this replica would report once it had stepped down. */
+    /** Returns the speed that this replica would report once it had stepped down. */
+    private int getFollowerSpeed() {
+        return Math.max(cpuSpeed.getAsInt(), speedBeforeLeading);
+    }
+
     private boolean isFasterThanFollower(int nodeId, double percent) {
-        int speed = Math.max(cpuSpeed.getAsInt(), speedBeforeLeading);
+        int speed = getFollowerSpeed();
         return followers.stream()
                 .anyMatch(follower -> follower.nodeId() == nodeId && isFaster(speed, follower.cpuSpeed(), percent));
     }

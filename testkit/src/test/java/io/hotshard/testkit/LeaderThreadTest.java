@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes hold four shards, so node 0 is the preferred leader of both shard 0 and shard 3. */
@@ -105,6 +106,35 @@ final class LeaderThreadTest {
         runDeposits(3_500, 22, 4, 4, 0);
 
         assertFalse(getLeaderNodeIds().subList(0, 3).contains(0), "leaderNodeIds=" + getLeaderNodeIds());
+    }
+
+    @Test
+    void movesHotShardFromSlowNodeToMuchFasterOneThatLeadsBusierShard() {
+        scenario.cluster.getNodes().getFirst().getCpu().setSlowdown(4);
+
+        runDeposits(3_500, 21, 23, 23, 0);
+
+        assertNotEquals(0, getLeaderNodeIds().getFirst());
+    }
+
+    @ParameterizedTest(name = "callsPerMs={0},{1},{1},{2}")
+    @CsvSource({"6,0,1,false", "22,4,20,false", "22,4,1,true"})
+    void leavesForSlowerNodeOnlyIfThatRelievesHeavilyLoadedThread(
+            int residentCallsPerMs, int destinationCallsPerMs, int ownCallsPerMs, boolean expectsTransfer) {
+        SimulatedNode fastNode = scenario.cluster.getNodes().getFirst();
+        scenario.cluster.getNodes().forEach(node -> node.getCpu().setSlowdown(node == fastNode ? 2 : 3));
+        // A leader compares with the speed that it last had as a follower.
+        scenario.cluster.runFor(3_000);
+        fastNode.crashProcess(false);
+        scenario.cluster.runFor(1_000);
+        fastNode.startProcess();
+        scenario.cluster.runFor(5_000);
+        runDeposits(500, 0, destinationCallsPerMs, destinationCallsPerMs, 0);
+        assertEquals(PREFERRED_NODE_IDS, getLeaderNodeIds());
+
+        runDeposits(1_000, residentCallsPerMs, destinationCallsPerMs, destinationCallsPerMs, ownCallsPerMs);
+
+        assertEquals(expectsTransfer, getLeaderNodeIds().getLast() != 0, "leaderNodeIds=" + getLeaderNodeIds());
     }
 
     @Test

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Sells {@link TourDates} in a {@link ScaleScenario}, cuts the power of the hottest date's zone, and restores it. */
+/** Sells {@link TourDates} in a {@link ScaleScenario}, cuts the power of the hottest date's zone, restarts a survivor, and restores the zone. */
 final class TourTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 39);

@@ -32,11 +32,17 @@ final class RepairPolicy implements Policy {
     private final Stopwatches<Integer> changeTimes = new Stopwatches<>();
     private final ArbiterPlanner arbiters = new ArbiterPlanner();
 
+    /** The nodes of a zone return seconds apart, so the last ones get a whole repair delay after the first. */
+    private long outageEndMs = Long.MIN_VALUE;
+
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         unreachableTimes.removeKeys(replica -> !isDataReplica(plan.getState(), replica));
 
-        boolean outage = isOutage(view, plan.getState());
+        if (isOutage(view, plan.getState())) {
+            outageEndMs = view.getTimeMs() + view.getOptions().repairDelayMs();
+        }
+        boolean outage = view.getTimeMs() < outageEndMs;
         for (ShardRecord shard : plan.getState().getShards()) {
             List<Integer> lostNodeIds = findLostReplicas(view, shard);
             if ((!outage || isRepairedDuringOutage(shard)) && !lostNodeIds.isEmpty()) {

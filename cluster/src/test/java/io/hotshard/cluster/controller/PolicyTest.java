@@ -52,6 +52,25 @@ class PolicyTest {
     }
 
     @Test
+    void repairsNothingWhileTheNodesOfAnOutageReturnSecondsApart() {
+        PolicyModel model = PolicyModel.createCluster(12, 12);
+        model.deadNodeIds.addAll(List.of(0, 3, 6, 9));
+        model.runFor(60);
+        model.deadNodeIds.removeAll(List.of(0, 3, 6));
+        model.runFor(10);
+        assertEquals(3, countShardsOnNode(model, 9));
+
+        model.runFor(30);
+        assertEquals(0, countShardsOnNode(model, 9));
+    }
+
+    private static long countShardsOnNode(PolicyModel model, int nodeId) {
+        return model.state.getDataShards().stream()
+                .filter(shard -> shard.getDataNodeIds().contains(nodeId))
+                .count();
+    }
+
+    @Test
     void repairsAFewShardsAtATime() {
         PolicyModel model = PolicyModel.createCluster(12, 12);
         model.deadNodeIds.addAll(List.of(0, 2));
