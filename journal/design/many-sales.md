@@ -75,7 +75,7 @@ The test's outage now lasts for about 35 s. `scripts/simulate tour 90 1 3` ran i
 | The spread is restored, 8 s later | 107 | 132; 123 |
 
 No shared shard changed its leader at the return. A restarted survivor stops its shards until it has caught up, because each commit needs both remaining copies. That
-probably explains a gap of 2 s in `scripts/simulate zone-loss 1000`, whose shard logs 30 times as much. Real servers add the start of the JVM.
+probably explains a gap of 2 s in `scripts/simulate zone-loss 1000`, whose shard logs far more. Real servers add the start of the JVM.
 
 Six real nodes with six general shards ran on four shared cores, once each:
 

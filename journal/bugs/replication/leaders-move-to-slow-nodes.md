@@ -7,14 +7,14 @@ none of them got a leader during the sale. Two transfers among the survivors sto
 
 | Shard | From | To | Stayed |
 |---|---|---|---|
-| A general one | A node with two leaders and no steal | An idle node with 0.9 cores of steal | 38 s |
+| A general one | A node with two leaders and no steal | A node without a data shard's leader, and with 0.9 cores of steal | 38 s |
 | A hot one | A node with two hot leaders and no steal | A node with one hot leader and 0.8 cores of steal, which then shed | Until the sale ended |
 
 ## Cause
 
-Neither transfer logged its reason, so this is inferred. Each took 30 ms, so it was no election. No preferred replica had changed, and neither shard was quiet.
+Neither transfer logged its reason, so this is inferred. Each took 30 ms, so it was no election. No preferred replica had changed, the first shard's was down, and the second shard was not quiet.
 That leaves the rule by which a leader leaves a thread with busier leaders. It accepted any follower with over half the speed, and compared call rates as
-if both nodes were equally fast. Both destinations had 50 to 60% of the speed. A node that sheds also reports fewer calls than it is offered.
+if both nodes were equally fast. By their steal, both destinations had about 50 to 60% of the speed. A node that sheds also reports fewer calls than it is offered.
 
 The hot shard could not return, because a slow leader never moved to a thread with more calls than its own, however fast that was.
 

@@ -179,9 +179,7 @@ final class LeadershipPolicy {
     }
 
     private void departForNode(int nodeId, long maxLoad, String reason, long nowNs) {
-        if (load.canDepart(nowNs)
-                && startTransfer(nodeId, maxLoad, reason)
-                && load.getCompetingCallsPerSecond() > 0) {
+        if (load.canDepart(nowNs) && startTransfer(nodeId, maxLoad, reason) && load.getCompetingCallsPerSecond() > 0) {
             load.recordDeparture(nowNs);
         }
     }

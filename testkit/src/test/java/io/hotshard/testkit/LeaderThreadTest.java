@@ -134,7 +134,8 @@ final class LeaderThreadTest {
 
         runDeposits(1_000, residentCallsPerMs, destinationCallsPerMs, destinationCallsPerMs, ownCallsPerMs);
 
-        assertEquals(expectsTransfer, getLeaderNodeIds().getLast() != 0, "leaderNodeIds=" + getLeaderNodeIds());
+        assertEquals(
+                expectsTransfer, !getLeaderNodeIds().equals(PREFERRED_NODE_IDS), "leaderNodeIds=" + getLeaderNodeIds());
     }
 
     @Test

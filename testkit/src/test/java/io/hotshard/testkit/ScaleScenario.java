@@ -205,8 +205,10 @@ final class ScaleScenario implements AutoCloseable {
     }
 
     void waitForArbiters(List<SimulatedNode> lostNodes) {
-        waitUntilAllShards("arbiters", (_, shard) -> lostNodes.stream()
-                .noneMatch(node -> shard.replicas().listVoterNodeIds().contains(node.getNodeId())));
+        waitUntilAllShards(
+                "arbiters",
+                (_, shard) -> lostNodes.stream()
+                        .noneMatch(node -> shard.replicas().listVoterNodeIds().contains(node.getNodeId())));
     }
 
     /** Waits until no shard has an arbiter or depends on one zone. */
@@ -214,7 +216,9 @@ final class ScaleScenario implements AutoCloseable {
         waitUntilAllShards(
                 "spreading",
                 (state, shard) -> shard.replicas().arbiterNodeIds().isEmpty()
-                        && new ZoneSpread(state, shard.getDataNodeIds()).findCriticalZone().isEmpty());
+                        && new ZoneSpread(state, shard.getDataNodeIds())
+                                .findCriticalZone()
+                                .isEmpty());
     }
 
     void waitUntilAllShards(String activity, BiPredicate<ClusterState, ShardRecord> condition) {
@@ -234,7 +238,8 @@ final class ScaleScenario implements AutoCloseable {
     /** With continuous load, it prints a row that starts with activity and progressCount. */
     void runSecond(String activity, int progressCount) {
         if (HAS_CONTINUOUS_LOAD) {
-            System.out.printf("  %-12s%5d  %s%n", activity, progressCount, runLoad(1, 1).formatRow());
+            System.out.printf(
+                    "  %-12s%5d  %s%n", activity, progressCount, runLoad(1, 1).formatRow());
         } else {
             cluster.runFor(1_000);
             gaps.forgetLastOrders();

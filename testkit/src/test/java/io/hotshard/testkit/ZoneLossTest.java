@@ -91,7 +91,8 @@ final class ZoneLossTest {
                 }
             }
             case ZONE_RETURNS -> {
-                SCENARIO.waitUntilAllShards("repairs", (_, shard) -> shard.isGeneral() || hasNoLostNode(shard.getDataNodeIds()));
+                SCENARIO.waitUntilAllShards(
+                        "repairs", (_, shard) -> shard.isGeneral() || hasNoLostNode(shard.getDataNodeIds()));
                 lostNodes.forEach(SimulatedNode::startProcess);
             }
             case REPLICAS_ARE_SPREAD -> SCENARIO.waitUntilSpread();
