@@ -86,8 +86,16 @@ Six real nodes with six general shards ran on four shared cores, once each:
 | `isolate` during `bench tour` at 1,500 and 3,000 attempts/s. Both audits passed, but the paid p99 of a second reached 3.1 s, and the generator lagged. | 16.5; 23.0 |
 | `restore` of 8 MB, while backups lacked the rates, so that each date got its own shard in turn | 77 |
 
-A backup now lists the rates, and `restore` sends one command. The high p99 during the real moves was probably a lack of CPU time: seven JVMs were still compiling on four cores, and their warm-ups had
-completed no call. On six cores and with only the first compiler, the same command at 1,500 attempts/s took 7.5 s, and no second's paid p99 exceeded 104 ms. On 39 simulated nodes, the same moves
+A backup now lists the rates, and `restore` sends one command. The high p99 during the real moves was a lack of CPU time: seven JVMs were still compiling on four cores, and their warm-ups had
+completed no call. These runs had 1,500 attempts/s and no warm-up, once each:
+
+| Cores; compilers | `isolate`, s | Highest paid p99 of a second, ms: before; during the moves |
+|---|---|---|
+| Four; both | 24.3 | 790; 6,586 |
+| Four; only the first | 10.9 | 110; 215 |
+| Six; only the first | 7.5 | 67; 104 |
+
+On 39 simulated nodes, the same moves
 at 4,700 purchases/s kept every second's p99 at 102 ms or less.
 
 ## Limits
