@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs a task against a node that sends prepared streams. */
 final class HotshardSourceTaskTest {
     private static final String DELETE = """
-            {"type":"DELETE","table":"holds","key":{"id":1},"timeMs":5,"commitId":7}
+            {"type":"DELETE","table":"holds","key":{"id":1,"email":"é\\"@example.com"},"timeMs":5,"commitId":7}
             """;
 
     @TempDir
@@ -71,7 +71,7 @@ final class HotshardSourceTaskTest {
                     records.stream()
                             .map(record -> record.sourceOffset().get("cursor"))
                             .toList());
-            assertEquals("{\"id\":1}", records.getFirst().key());
+            assertEquals("{\"id\":1,\"email\":\"é\\\"@example.com\"}", records.getFirst().key());
             assertNull(records.getFirst().value());
             assertEquals(List.of(), task.poll());
             assertEquals(List.of(), task.poll());
