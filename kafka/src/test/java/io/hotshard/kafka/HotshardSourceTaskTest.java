@@ -71,7 +71,9 @@ final class HotshardSourceTaskTest {
                     records.stream()
                             .map(record -> record.sourceOffset().get("cursor"))
                             .toList());
-            assertEquals("{\"id\":1,\"email\":\"é\\\"@example.com\"}", records.getFirst().key());
+            assertEquals(
+                    "{\"id\":1,\"email\":\"é\\\"@example.com\"}",
+                    records.getFirst().key());
             assertNull(records.getFirst().value());
             assertEquals(List.of(), task.poll());
             assertEquals(List.of(), task.poll());
