@@ -14,6 +14,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.Call;
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
@@ -230,6 +234,35 @@ final class SystemFunctionsTest {
             worker.archiveLog();
             worker.deleteUnusedObjects();
         }
+    }
+
+    @Test
+    void refusesToDeleteAPartitionWithRowsOfATableThatARollbackHasRemoved() {
+        importRows(LABELS, ConflictPolicy.FAIL, List.of(new Label("a", "name", 0, 1)));
+        Application earlierVersion = new Application() {
+            @Override
+            public List<Table<?>> getTables() {
+                return List.of(ACCOUNTS);
+            }
+
+            @Override
+            public List<TransactionFunction<?, ?>> getFunctions() {
+                return List.of();
+            }
+        };
+        Catalog catalog = new Catalog(earlierVersion, 1, FunctionMonitor.NONE)
+                .withHistory(List.of(cluster.getCatalog().getSchema()), LegacyResults.NONE);
+        for (SimulatedShard shard : cluster.getShards()) {
+            shard.getHosts().forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog)));
+        }
+        cluster.runFor(100);
+
+        CallOutcome<DeletionResult> outcome = requests.submitCall(
+                        DELETE_ROWS, createFirstStep("a"), requests.createRequestId(DELETE_ROWS))
+                .get();
+
+        assertTrue(outcome.error().getMessage().contains("rows of table labels"), outcome.toString());
+        assertTrue(call(DELETE_ROWS, createFirstStep("b")).isComplete());
     }
 
     @Test
