@@ -41,3 +41,6 @@ about three cores for parsing.
 Of 108 rewritten forms of two samples, two gave other rows without an error. With a space after each delimiter, strings and keys kept it; such files are now trimmed.
 With every cell quoted, an optional string is empty instead of null, which is PostgreSQL's rule and stays. A file from PostgreSQL 15's `COPY`, with
 NULL, empty strings, line breaks, `NaN` and the lowest `bigint`, gave its rows.
+
+The first version skipped every CSV row of blank cells, as spreadsheets append them. That silently dropped a row whose string ID is `""` or a space. Tables with
+such IDs now skip only rows of unquoted empty cells.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.hotshard.api.Table;
+import io.hotshard.api.codec.ValueType.Kind;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,9 @@ public final class CsvSource implements RowSource {
 
     private final CsvParser parser;
     private final CsvColumns columns;
+    /** Whether a blank cell is a valid partition ID, so that a row of them can be data. */
+    private final boolean allowsBlankId;
+
     private @Nullable LineException deferredError;
     private int chunkChars;
 
@@ -56,11 +60,13 @@ public final class CsvSource implements RowSource {
                 .build()
                 .createParser(reader);
         parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter.character()));
-        Row header = readRow();
+        Row header = readRow(false);
         if (header == null) {
             throw new LineException(1, "the CSV input has no header");
         }
         columns = new CsvColumns(table, header, encoding);
+        Kind idKind = table.getKeyLayout().getComponents().getFirst().type().kind();
+        allowsBlankId = idKind == Kind.STRING || idKind == Kind.BYTE_ARRAY;
     }
 
     /** No column name contains a delimiter, so the first one in the header is the input's. */
@@ -88,7 +94,7 @@ public final class CsvSource implements RowSource {
         chunkChars = 0;
         try {
             while (deferredError == null && chunkChars < CHUNK_CHARS) {
-                Row row = readRow();
+                Row row = readRow(allowsBlankId);
                 if (row == null) {
                     break;
                 }
@@ -105,7 +111,8 @@ public final class CsvSource implements RowSource {
         return null;
     }
 
-    private @Nullable Row readRow() throws IOException {
+    /** Skips rows of null cells, and unless keepsBlankRows also those of blank cells. */
+    private @Nullable Row readRow(boolean keepsBlankRows) throws IOException {
         while (parser.nextToken() == JsonToken.START_ARRAY) {
             long lineNumber = parser.currentLocation().getLineNr();
             List<@Nullable String> cells = new ArrayList<>();
@@ -116,7 +123,7 @@ public final class CsvSource implements RowSource {
                         token = parser.nextToken()) {
                     String cell = token == JsonToken.VALUE_NULL ? null : parser.getText();
                     cells.add(cell);
-                    hasValue |= cell != null && !cell.isBlank();
+                    hasValue |= cell != null && (keepsBlankRows || !cell.isBlank());
                     chunkChars += cell == null ? 1 : cell.length() + 1;
                 }
             } catch (JsonProcessingException e) {

@@ -96,6 +96,20 @@ final class RowSourceTest {
     }
 
     @Test
+    void keepsARowWhoseStringIdIsBlank() throws IOException {
+        record Word(@PartitionId String word) {}
+        Table<Word> table = Table.define(2, "words", PartitionKind.define("word"), Word.class);
+        byte[] csv = "word\n\"\"\n\n \n".getBytes(UTF_8);
+        List<String> rows = new ArrayList<>();
+
+        new CsvSource(new ByteArrayInputStream(csv), UTF_8, table)
+                .readChunk()
+                .convertRows((_, json) -> rows.add(new String(json, UTF_8)));
+
+        assertEquals(List.of("{\"word\":\"\"}", "{\"word\":\" \"}"), rows);
+    }
+
+    @Test
     void countsLinesAcrossChunks() {
         assertError(
                 "line 100001: malformed JSON",
