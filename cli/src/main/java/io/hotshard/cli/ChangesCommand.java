@@ -58,7 +58,7 @@ final class ChangesCommand extends ClusterCommand {
         ClusterFile cluster = readClusterFile();
         // The application's initializers run in this process, and must not print between the lines.
         System.setOut(System.err);
-        try (HotshardClient client = HotshardClient.connect(cluster);
+        try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken());
                 JsonChangeFeed feed = new JsonChangeFeed(
                         client,
                         _ -> TableResolver.loadRunningDeclarations(cluster),

@@ -95,7 +95,7 @@ final class ExportCommand extends BaseCommand {
     private <R extends Record> void exportCluster(ClusterFile cluster, Table<R> table, OutputStream output) {
         PartitionSelection<R> selection = new PartitionSelection<>(table, partitionNames);
         Consumer<R> writer = createRowWriter(selection, output);
-        try (HotshardClient client = HotshardClient.connect(cluster)) {
+        try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken())) {
             if (partitionNames.isEmpty()) {
                 client.exportTable(table, writer);
             } else {

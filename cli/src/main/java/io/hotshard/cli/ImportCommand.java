@@ -80,7 +80,7 @@ final class ImportCommand extends BaseCommand {
         try (InputStream input = fileName.equals("-") ? System.in : new FileInputStream(fileName)) {
             Table<?> table = TableResolver.resolveTable(cluster, tableName, null);
             RowSource source = isCsv ? new CsvSource(input, encoding, table) : new JsonLinesSource(input);
-            try (HotshardClient client = HotshardClient.connect(cluster, CLIENT_OPTIONS)) {
+            try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken(), CLIENT_OPTIONS)) {
                 runImport(new TableImport(client, table, onConflict), source);
             }
         }

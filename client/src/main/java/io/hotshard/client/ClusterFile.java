@@ -93,6 +93,11 @@ public record ClusterFile(
         return adminToken != null ? adminToken : token;
     }
 
+    /** Returns a copy that uses only {@link #getPrivilegedToken}, for a tool that must work after token is revoked. */
+    public ClusterFile withPrivilegedToken() {
+        return new ClusterFile(clusterId, getPrivilegedToken(), adminToken, caCertificate, nodes, zone);
+    }
+
     /** Reads path. The message of an IOException names the file, and the key that is invalid. */
     public static ClusterFile readFile(Path path) throws IOException {
         try {

@@ -191,10 +191,8 @@ public final class Benchmark {
         if (cluster.adminToken() == null) {
             throw new IllegalArgumentException("loading a history needs adminToken in the cluster file");
         }
-        ClusterFile adminCluster =
-                new ClusterFile(cluster.adminToken(), cluster.adminToken(), cluster.caCertificate(), cluster.nodes());
         PastSales sales = size.createSales();
-        try (HotshardClient client = HotshardClient.connect(adminCluster, BULK_OPTIONS)) {
+        try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken(), BULK_OPTIONS)) {
             HistoryLoader loader = new HistoryLoader(client, sales, log);
             if (loader.isLoaded()) {
                 return;
