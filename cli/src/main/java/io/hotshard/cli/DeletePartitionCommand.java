@@ -40,7 +40,8 @@ final class DeletePartitionCommand extends BaseCommand {
         for (String name : partitionNames) {
             PartitionSelection.requireMatchingTable(PartitionName.parse(name), tables);
         }
-        try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken(), ImportCommand.CLIENT_OPTIONS)) {
+        try (HotshardClient client =
+                HotshardClient.connect(cluster.withPrivilegedToken(), ImportCommand.CLIENT_OPTIONS)) {
             partitionNames.forEach(name -> deletePartition(client, name));
         }
         return SUCCESS;

@@ -2,11 +2,15 @@ package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.Frames;
@@ -25,6 +29,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 final class ClusterSettingsTest {
     private static final DepositRequest DEPOSIT = new DepositRequest(1, 1);
@@ -44,11 +50,7 @@ final class ClusterSettingsTest {
 
             runCommand(0, "settings", "set", "resultRetentionMs=3000", "electionTimeoutMs=1000");
 
-            long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
-            while (!isExpired(client, requestId)) {
-                assertTrue(System.nanoTime() < deadlineNs, "the request has not expired");
-                LockSupport.parkNanos(50_000_000);
-            }
+            waitUntilExpired(client, requestId);
             runCommand(0, "settings", "unset", "resultRetentionMs", "electionTimeoutMs");
             assertTrue(isExpired(client, requestId));
             assertEquals(
@@ -56,6 +58,42 @@ final class ClusterSettingsTest {
                     client.call(Functions.GET_WALLET, new WalletRequest(1))
                             .getValue()
                             .balanceCents());
+        }
+    }
+
+    /** Like one with a computed home, a call of an unknown function needs every shard to confirm its expiry. */
+    @Test
+    @ExpectedToFail(
+            value = "a shard confirms only the timestamps that are below its floor or older than its retention",
+            withExceptions = AssertionFailedError.class)
+    void confirmsExpiryOnAllShardsUnderLongerRetention() throws IOException {
+        cluster = new TestCluster(directory, 2, 1, Transport.LOOPBACK, Map.of("resultRetentionMs", 3_000L), null)
+                .startAllNodes();
+        int homeNodeId = cluster.admin
+                .getClusterState()
+                .getOwner(Functions.DEPOSIT_FUNDS.hashHomePartition(DEPOSIT))
+                .getDataNodeIds()
+                .getFirst();
+        cluster.stopNode(1 - homeNodeId);
+        RequestId requestId = RequestId.generate();
+        try (HotshardClient client = cluster.connectClient()) {
+            waitUntilExpired(client, requestId);
+        }
+        cluster.close();
+        for (int nodeId = 0; nodeId < 2; nodeId++) {
+            NodeDirectory node = cluster.getNodeDirectory(nodeId);
+            ConfigFiles.writeJson(
+                    node.getConfigFile(), node.readConfig().withSettings(Map.of("resultRetentionMs", 600_000L)));
+        }
+        cluster.startAllNodes();
+
+        var unknownFunction = TransactionFunction.define("unknown", DepositRequest.class, Empty.class)
+                .homeIn(Functions.DEPOSIT_FUNDS.getHomeKind(), DepositRequest::fanId)
+                .writes((_, _) -> Result.ok(new Empty()));
+        try (HotshardClient client = cluster.connectClient()) {
+            HotshardException error =
+                    assertThrows(HotshardException.class, () -> client.call(unknownFunction, DEPOSIT, requestId));
+            assertEquals(ErrorCode.REQUEST_EXPIRED, error.getErrorCode(), error.getMessage());
         }
     }
 
@@ -105,6 +143,14 @@ final class ClusterSettingsTest {
         Map<String, Long> merged = new HashMap<>(settings);
         merged.put("controlPollIntervalMs", 200L);
         cluster = new TestCluster(directory, nodeCount, 3, Transport.LOOPBACK, merged, null).startAllNodes();
+    }
+
+    private static void waitUntilExpired(HotshardClient client, RequestId requestId) {
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+        while (!isExpired(client, requestId)) {
+            assertTrue(System.nanoTime() < deadlineNs, "the request has not expired");
+            LockSupport.parkNanos(50_000_000);
+        }
     }
 
     private static boolean isExpired(HotshardClient client, RequestId requestId) {
