@@ -44,3 +44,6 @@ NULL, empty strings, line breaks, `NaN` and the lowest `bigint`, gave its rows.
 
 The first version skipped every CSV row of blank cells, as spreadsheets append them. That silently dropped a row whose string ID is `""` or a space. Tables with
 such IDs now skip only rows of unquoted empty cells.
+
+It also compared the fields that only a later version knows, and dropped them with `replace`. So after a rollback, a table conflicted with its own export.
+They are now ignored and kept, as by a function's put. An export from before an appended field could not be loaded at all, which `--application` solves.

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Executors;
@@ -69,6 +70,12 @@ final class ImportCommand extends BaseCommand {
             description = "The encoding of CSV, such as windows-1252 or UTF-16. Default: UTF-8.")
     private Charset encoding = StandardCharsets.UTF_8;
 
+    @Option(
+            names = "--application",
+            paramLabel = "JAR",
+            description = "The version of the cluster's application whose fields FILE has. Default: the running one.")
+    private @Nullable Path applicationJar;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean isCsv = format == null ? fileName.matches("(?is).*\\.[ct]sv") : format == Format.CSV;
@@ -78,7 +85,7 @@ final class ImportCommand extends BaseCommand {
         }
         ClusterFile cluster = clusterOption.readFile();
         try (InputStream input = fileName.equals("-") ? System.in : new FileInputStream(fileName)) {
-            Table<?> table = TableResolver.resolveTable(cluster, tableName, null);
+            Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
             RowSource source = isCsv ? new CsvSource(input, encoding, table) : new JsonLinesSource(input);
             try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken(), CLIENT_OPTIONS)) {
                 runImport(new TableImport(client, table, onConflict), source);

@@ -20,6 +20,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
 import io.hotshard.api.SystemFunctions;
@@ -107,6 +108,30 @@ final class SystemFunctionsTest {
         assertEquals(List.of(rows.getFirst()), requests.exportTable(ACCOUNTS));
         assertEquals(new RowCounts(0, 1, 2, 0), importRows(ACCOUNTS, ConflictPolicy.REPLACE, rows));
         assertEquals(List.of(rows.getLast()), requests.exportTable(ACCOUNTS));
+    }
+
+    @Test
+    void ignoresAndKeepsTheFieldsOfALaterVersion() {
+        record LaterAccount(@PartitionId String email, long value, long appended) {}
+        Table<LaterAccount> laterTable = Table.defineLendable(1, "accounts", EMAIL, LaterAccount.class);
+        importRows(laterTable, ConflictPolicy.FAIL, List.of(new LaterAccount("a", 1, 7)));
+
+        assertEquals(
+                new RowCounts(0, 1, 1, 0),
+                importRows(ACCOUNTS, ConflictPolicy.REPLACE, List.of(new Account("a", 1), new Account("a", 2))));
+        assertEquals(List.of(new LaterAccount("a", 2, 7)), requests.exportTable(laterTable));
+        importRows(laterTable, ConflictPolicy.REPLACE, List.of(new LaterAccount("a", 2, 8)));
+        assertEquals(List.of(new LaterAccount("a", 2, 8)), requests.exportTable(laterTable));
+    }
+
+    @Test
+    void repeatsTheImportOfAnEarlierVersion() {
+        record EarlierAccount(@PartitionId String email) {}
+        Table<EarlierAccount> earlierTable = Table.defineLendable(1, "accounts", EMAIL, EarlierAccount.class);
+        List<EarlierAccount> rows = List.of(new EarlierAccount("a"), new EarlierAccount("a"));
+
+        assertEquals(new RowCounts(1, 0, 1, 0), importRows(earlierTable, ConflictPolicy.FAIL, rows));
+        assertEquals(List.of(new Account("a", 0)), requests.exportTable(ACCOUNTS));
     }
 
     @Test

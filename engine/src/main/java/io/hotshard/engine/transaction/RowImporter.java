@@ -10,6 +10,7 @@ import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.OriginalKeys;
+import io.hotshard.api.codec.RowCodec;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ final class RowImporter {
         currentValue.clear();
         if (!transaction.tryEncodeCurrentRow(table, partitionId, firstKey, secondKey, currentValue)) {
             insertedCount++;
-        } else if (isIdentical()) {
+        } else if (isIdentical(table, partitionId, firstKey, secondKey)) {
             identicalCount++;
             return null;
         } else if (table.getKeyLayout().hasOriginals()
@@ -80,9 +81,21 @@ final class RowImporter {
         return null;
     }
 
-    private boolean isIdentical() {
-        int endOffset = value.getPosition() + value.getRemainingBytes();
-        return Arrays.equals(
-                value.getArray(), value.getPosition(), endOffset, currentValue.getArray(), 0, currentValue.getLength());
+    /** An earlier version's value lacks the defaults of appended fields, so it is encoded again if its bytes differ. */
+    private <R extends Record> boolean isIdentical(Table<R> rowTable, long partitionId, long firstKey, long secondKey) {
+        if (equalsCurrentValue(value.getArray(), value.getPosition(), value.getRemainingBytes())) {
+            return true;
+        } else if (value.getRemainingBytes() >= currentValue.getLength()) {
+            return false;
+        }
+        ByteReader reader = new ByteReader(value.getArray(), value.getPosition(), value.getRemainingBytes());
+        ByteWriter completeValue = new ByteWriter();
+        RowCodec<R> codec = rowTable.getRowCodec();
+        codec.encodeValue(codec.decodeRow(partitionId, firstKey, secondKey, reader), completeValue);
+        return equalsCurrentValue(completeValue.getArray(), 0, completeValue.getLength());
+    }
+
+    private boolean equalsCurrentValue(byte[] array, int offset, int length) {
+        return Arrays.equals(array, offset, offset + length, currentValue.getArray(), 0, currentValue.getLength());
     }
 }

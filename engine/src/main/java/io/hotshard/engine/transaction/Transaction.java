@@ -422,19 +422,20 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         if (row != null) {
             table.getRowCodec().encodeValue(row, output);
         }
-        if (!unknownFields.isEmpty()) {
-            RowKey key = createKey(table, partitionId, firstKey, secondKey);
-            unknownFields.appendFields(key, output);
-            // A value for putValue is complete.
-            unknownFields.removeFields(key);
-        }
         return row != null;
     }
 
-    /** Puts a row whose value is the remainder of value. */
-    void putValue(Table<?> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
+    /** Puts a row whose value is the remainder of value, which any version can have encoded. It keeps unknown fields, as a put does. */
+    <R extends Record> void putValue(
+            Table<R> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
         int offset = values.getLength();
-        values.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
+        if (unknownFields.isEmpty()) {
+            values.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
+        } else {
+            // Unknown fields must follow exactly the running version's.
+            R row = Objects.requireNonNull(decodeRow(table, partitionId, firstKey, secondKey, value));
+            table.getRowCodec().encodeValue(row, values);
+        }
         putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
         invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
     }
