@@ -279,6 +279,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A move or an answer sent a frame above the limit](bugs/network/oversized-frames.md)
 - [A relay that paused repeatedly was kept](bugs/network/pausing-relay-is-kept.md)
 - [A reachable node was not reached](bugs/network/reachable-node-not-reached.md)
+- [The relays of a popular event all forwarded through the same lost node](bugs/network/relays-of-one-row-share-a-lost-hop.md)
 - [Several shards that saturated one slow link held elections](bugs/network/shards-share-slow-link.md)
 - [Single calls took over a second after the loss of adjacent nodes](bugs/network/slow-calls-after-adjacent-nodes-are-lost.md)
 - [A slow link or disk caused elections and transfers without end](bugs/network/slow-link-causes-elections.md)
@@ -305,6 +306,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
 - [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
 - [A kill during the first start left a new shard unavailable](bugs/operations/killed-first-start.md)
+- [A popular event was isolated late, because of its node's reported CPU utilization](bugs/operations/late-automatic-isolation.md)
 - [Names of an application collided with those of the metrics](bugs/operations/metric-name-collisions.md)
 - [Small faults at the edges of a node](bugs/operations/proxies-launcher-and-console.md)
 - [A node was ready while its replicas were rejoining](bugs/operations/ready-before-verification.md)

@@ -88,7 +88,7 @@ public final class NodeAgent {
     private boolean writingCache;
     private long cachedVersion;
     private long nextSampleMs;
-    private long nextBusyMeasurementMs;
+    private long nextResourceMeasurementMs;
 
     /** Reads the node's files from environment.disk. Blocks, and can run on any thread. */
     public NodeAgent(
@@ -227,9 +227,11 @@ public final class NodeAgent {
     private void runPeriodicWork(long nowMs) {
         replicas.reconcileReplicas();
         writeCache();
-        if (nowMs >= nextBusyMeasurementMs) {
-            nextBusyMeasurementMs = nowMs + options.getChildTimeoutMs();
-            reports.addBusyPercent(host.measureBusyPercent());
+        if (reports.isBusyMeasurementDue(nowMs)) {
+            reports.addBusyPercent(host.measureBusyPercent(), nowMs);
+        }
+        if (nowMs >= nextResourceMeasurementMs) {
+            nextResourceMeasurementMs = nowMs + options.getChildTimeoutMs();
             reports.addCpuSpeed(host.getCpuSpeed());
             reports.setRetransmissions(host.getRetransmissionRates()
                     .sampleRates(state.getDirectory().getZones()));

@@ -36,6 +36,7 @@ final class ReportBuilder {
     private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
     private NodeReport report;
     private int busyPercent;
+    private long lastBusyMeasurementMs = Long.MIN_VALUE;
     private int cpuSpeed;
     private List<NodeReport.Retransmissions> retransmissions = List.of();
     private long directoryRestartId;
@@ -57,8 +58,24 @@ final class ReportBuilder {
                 List.of());
     }
 
-    void addBusyPercent(int measuredPercent) {
-        busyPercent = (int) suppressNoise(busyPercent, measuredPercent, MIN_BUSY_PERCENT_CHANGE);
+    /**
+     * The isolation of a hot partition waits for its leader's busyPercent, and a long interval would average the start
+     * of the load with the idle time before it. Other nodes measure less often, which keeps their reports constant.
+     */
+    boolean isBusyMeasurementDue(long nowMs) {
+        return lastBusyMeasurementMs
+                <= nowMs - (leadsHotPartition() ? options.pollIntervalMs() : options.getChildTimeoutMs());
+    }
+
+    void addBusyPercent(int measuredPercent, long nowMs) {
+        lastBusyMeasurementMs = nowMs;
+        busyPercent =
+                (int) suppressNoise(busyPercent, measuredPercent, leadsHotPartition() ? 0 : MIN_BUSY_PERCENT_CHANGE);
+    }
+
+    private boolean leadsHotPartition() {
+        return samplesByShardId.values().stream()
+                .anyMatch(sample -> !sample.report().load().hotPartitions().isEmpty());
     }
 
     void addCpuSpeed(int measuredSpeed) {

@@ -19,7 +19,11 @@ import java.util.function.Predicate;
  * the rest of its shard, and waits for isolationDelayMs. See journal/design/placement.md.
  */
 final class HotPartitionPolicy implements Policy {
-    private static final int MIN_SOURCE_BUSY_PERCENT = 50;
+    /** Relays and batching keep the leader of a hot partition at about 50%, so the threshold needs a margin below that. */
+    private static final int MIN_SOURCE_BUSY_PERCENT = 40;
+
+    /** A move to unreserved nodes gains less, and costs their other shards more. */
+    private static final int MIN_SOURCE_BUSY_PERCENT_FOR_UNRESERVED_NODES = 50;
 
     /** A destination is at most this busy, or half as busy as the source. */
     private static final int MAX_IDLE_BUSY_PERCENT = 30;
@@ -92,6 +96,7 @@ final class HotPartitionPolicy implements Policy {
         Predicate<NodeRecord> isIdle = node -> !source.getDataNodeIds().contains(node.nodeId())
                 && view.getReport(node.nodeId()).busyPercent() <= Math.max(MAX_IDLE_BUSY_PERCENT, busyPercent / 2);
         if (!IsolationPolicy.startIsolation(view, plan, isolation, isIdle.and(NodeRecord::reserved))
+                && busyPercent >= MIN_SOURCE_BUSY_PERCENT_FOR_UNRESERVED_NODES
                 && competitionMs >= options.getMinIsolationDelayMs()) {
             long maxCallsPerSecond = hotMs < options.isolationDelayMs() ? otherCallsPerSecond / 2 : Long.MAX_VALUE;
             IsolationPolicy.startIsolation(

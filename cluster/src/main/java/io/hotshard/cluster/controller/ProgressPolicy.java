@@ -1,6 +1,7 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
@@ -58,6 +59,13 @@ final class ProgressPolicy implements Policy {
     /** The first election needs all initial voters. The shard holds nothing, so another one is created instead. */
     private static void abandonShard(Plan plan, ShardRecord shard) {
         plan.putShard(ShardRecord.createSpare(shard.shardId(), ReplicaSet.createStable(List.of())));
+        // A partition that was to be split off a shared shard stays isolated there.
+        for (Isolation isolation : shard.isolations()) {
+            ShardRecord owner = plan.getState().getOwner(isolation.getHash());
+            if (owner.isShared()) {
+                plan.putShard(owner.withIsolation(isolation));
+            }
+        }
     }
 
     /** An isolation can select a node that has just failed. Returns false if it finds no other nodes. */

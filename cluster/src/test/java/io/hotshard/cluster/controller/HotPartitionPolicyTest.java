@@ -27,6 +27,16 @@ final class HotPartitionPolicyTest {
         assertEquals(3, countReservedNodes(model, getOwner(model, PARTITION).getDataNodeIds()));
     }
 
+    @ParameterizedTest(name = "reservedNodeCount={0}")
+    @ValueSource(ints = {0, 3})
+    void movesOnlyToReservedNodesBelow50BusyPercent(int reservedNodeCount) {
+        PolicyModel model = createCluster(reservedNodeCount);
+        model.addedCallsByShardId.put(getOwner(model, PARTITION).shardId(), 20_000L);
+        model.busyPercents.replaceAll((_, _) -> 46);
+        model.runFor(6);
+        assertEquals(reservedNodeCount > 0, getOwner(model, PARTITION).isIsolatedAutomatically());
+    }
+
     @Test
     void leavesAPartitionOnANodeThatIsNotBusy() {
         PolicyModel model = createCluster(3);

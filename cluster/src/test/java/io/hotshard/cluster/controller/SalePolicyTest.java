@@ -208,6 +208,24 @@ final class SalePolicyTest {
     }
 
     @Test
+    void keepsADateIsolatedIfItsNewShardIsAbandoned() {
+        PolicyModel model = createCluster(9, 9);
+        isolate(model, List.of(new PartitionRate("event:0", 10_000), new PartitionRate("event:1", 10_000)));
+        model.runFor(6);
+        List.of("event:0", "event:1").forEach(partition -> model.callRatesByPartition.put(partition, 120_000L));
+        model.runFor(3);
+        ShardRecord newShard = listSharedShards(model).get(1);
+        // Two live nodes are too few for another new shard.
+        List<Integer> liveNodeIds = getOwner(model, "event:0").getDataNodeIds().subList(0, 2);
+        IntStream.range(0, 18).filter(nodeId -> !liveNodeIds.contains(nodeId)).forEach(model.deadNodeIds::add);
+
+        model.runFor(30);
+
+        assertEquals(List.of(), model.state.getShard(newShard.shardId()).getDataNodeIds());
+        assertEquals(2, model.state.listIsolations().size());
+    }
+
+    @Test
     void keepsReplicasAndRelaysWhileAZoneIsLost() {
         PolicyModel model = createTour();
         List<List<Integer>> relayNodeIds = listRelayNodeIds(model);

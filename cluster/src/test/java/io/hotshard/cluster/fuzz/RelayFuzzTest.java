@@ -64,6 +64,7 @@ final class RelayFuzzTest implements RelayHost {
                 writer.writeVarLong(targetNodeId);
                 writer.writeByte(1);
                 writer.writeByte(0);
+                writer.writeBoolean(false);
                 writer.writeSizedBytes(encodeBytes(frame -> Frames.writeHeader(frame, FrameType.LOANS, 0)));
             }
         });

@@ -60,8 +60,9 @@ final class Intermediaries {
      * Returns the next node for a frame that senderNodeId has passed to this one. Unless a path is known, that is a
      * neighbor of the target, however busy: nodes that each avoid those would pass the frame around until it is dropped.
      * The one that is not also the sender's neighbor comes first, since the sender may have failed to use the other.
+     * usesAlternatePath reverses the order.
      */
-    int selectForwardingNodeId(int senderNodeId, int targetNodeId, long nowNs) {
+    int selectForwardingNodeId(int senderNodeId, int targetNodeId, boolean usesAlternatePath, long nowNs) {
         Selection selection = selectionsByTarget.getValue(targetNodeId);
         boolean hasReturnPath = selection.isReturnPath
                 && selection.nodeId != Frames.NO_NODE
@@ -71,13 +72,18 @@ final class Intermediaries {
         if (hasReturnPath || context.grid.areNeighbors(context.nodeId, targetNodeId)) {
             return selectNodeId(targetNodeId, nowNs);
         }
-        return Stream.of(
+        List<Integer> nodeIds = Stream.of(
                         context.grid.findCommonNeighborId(context.nodeId, targetNodeId),
                         context.grid.findCommonNeighborId(targetNodeId, context.nodeId))
                 .filter(nodeId -> nodeId != senderNodeId && canForward(nodeId))
-                .min(Comparator.<Integer, Boolean>comparing(nodeId -> context.grid.areNeighbors(senderNodeId, nodeId))
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                nodeId -> context.grid.areNeighbors(senderNodeId, nodeId))
                         .thenComparing(nodeId -> isBusy(nodeId, nowNs)))
-                .orElseGet(() -> selectNodeId(targetNodeId, nowNs));
+                .toList();
+        if (nodeIds.isEmpty()) {
+            return selectNodeId(targetNodeId, nowNs);
+        }
+        return nodeIds.get(usesAlternatePath ? nodeIds.size() - 1 : 0);
     }
 
     /** Returns the next node on the grid's path to targetNodeId, however busy it is, or NO_NODE if it is unusable. */

@@ -83,7 +83,11 @@ final class LinkRelay {
         boolean isSmall = frame.length <= MAX_RELAYED_FRAME_BYTES;
         int relayNodeId = isSmall ? relays.selectRelay(targetNodeId, target.relayFailureCount, nowNs) : Frames.NO_NODE;
         if (relayNodeId != Frames.NO_NODE) {
-            streams.addFrame(relayNodeId, wrapFrame(targetNodeId, Reason.SOURCE_BUSY, frame), true, nowNs);
+            // The relays of one row reach the target through the same node, so a failure also changes the second hop.
+            boolean usesAlternatePath = target.relayFailureCount % 2 == 1;
+            RoutedLinkFrame routed =
+                    new RoutedLinkFrame(context.nodeId, targetNodeId, Reason.SOURCE_BUSY, 0, usesAlternatePath, frame);
+            streams.addFrame(relayNodeId, routed, true, nowNs);
         } else if (isSmall && nowNs < target.returnPathExpiryNs) {
             // Only the hop that ends at the busy node waits for other frames.
             RoutedLinkFrame routed = wrapFrame(targetNodeId, Reason.TARGET_BUSY, frame);
@@ -217,7 +221,9 @@ final class LinkRelay {
         int targetNodeId = routed.targetNodeId();
         int intermediaryNodeId = !paths.isDirect(targetNodeId) && routed.hopCount() < MAX_HOP_COUNT
                 ? selectResponsiveNodeId(
-                        () -> intermediaries.selectForwardingNodeId(senderNodeId, targetNodeId, nowNs), nowNs)
+                        () -> intermediaries.selectForwardingNodeId(
+                                senderNodeId, targetNodeId, routed.usesAlternatePath(), nowNs),
+                        nowNs)
                 : Frames.NO_NODE;
         if (intermediaryNodeId != Frames.NO_NODE) {
             streams.addFrame(intermediaryNodeId, routed, false, nowNs);

@@ -12,13 +12,15 @@ import java.util.List;
  * A LOANS frame on its way through other nodes. A RELAY frame of kind LINKS holds any number of them:
  *
  * <pre>
- * { sourceNodeId:var targetNodeId:var reason:1 hopCount:1 length:var frame }*
+ * { sourceNodeId:var targetNodeId:var reason:1 hopCount:1 usesAlternatePath:1 length:var frame }*
  * </pre>
  *
  * @param hopCount the number of nodes that have forwarded the frame
+ * @param usesAlternatePath whether the relay must prefer the second of its two common neighbors with the target
  */
 @SuppressWarnings("ArrayRecordComponent") // frame is immutable once sent, and is not compared.
-record RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int hopCount, byte[] frame) {
+record RoutedLinkFrame(
+        int sourceNodeId, int targetNodeId, Reason reason, int hopCount, boolean usesAlternatePath, byte[] frame) {
     private static final Reason[] REASONS = Reason.values();
 
     /** Why the source did not send the frame directly. */
@@ -37,13 +39,17 @@ record RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int ho
         MERGED
     }
 
+    RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int hopCount, byte[] frame) {
+        this(sourceNodeId, targetNodeId, reason, hopCount, false, frame);
+    }
+
     /** Returns whether a busy node has sent this frame to its relay, which has yet to forward it. */
     boolean startsAtBusyNode() {
         return reason == Reason.SOURCE_BUSY && hopCount == 0;
     }
 
     RoutedLinkFrame addHop() {
-        return new RoutedLinkFrame(sourceNodeId, targetNodeId, reason, hopCount + 1, frame);
+        return new RoutedLinkFrame(sourceNodeId, targetNodeId, reason, hopCount + 1, usesAlternatePath, frame);
     }
 
     void encode(ByteWriter writer) {
@@ -51,6 +57,7 @@ record RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int ho
         writer.writeVarLong(targetNodeId);
         writer.writeByte(reason.ordinal());
         writer.writeByte(hopCount);
+        writer.writeBoolean(usesAlternatePath);
         writer.writeSizedBytes(frame);
     }
 
@@ -62,6 +69,7 @@ record RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int ho
                     reader.readVarInt(),
                     reader.readEnum(REASONS),
                     reader.readByte(),
+                    reader.readBoolean(),
                     reader.readSizedBytes());
             if (routed.frame.length < Frames.HEADER_BYTES || Frames.getType(routed.frame) != FrameType.LOANS) {
                 throw new MalformedDataException(

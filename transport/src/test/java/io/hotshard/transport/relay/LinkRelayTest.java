@@ -129,6 +129,20 @@ final class LinkRelayTest {
         assertEquals(20, sendLinkFrame(router).nodeId());
     }
 
+    /** Relays with adjacent IDs share a row of the grid, and so one of their common neighbors with the target. */
+    @Test
+    void changesRelayAndSecondHopForUnresponsiveTarget() {
+        RelayRouter router = createRouter(SALE_NODE_ID);
+        SentFrame first = sendLinkFrame(router);
+        router.reportUnresponsivePeer(TARGET_NODE_ID);
+        SentFrame second = sendLinkFrame(router);
+
+        NodeGrid grid = new NodeGrid(DIRECTORY);
+        assertNotEquals(first.nodeId(), second.nodeId());
+        assertEquals(grid.findCommonNeighborId(TARGET_NODE_ID, first.nodeId()), findSecondHopNodeId(first));
+        assertEquals(grid.findCommonNeighborId(second.nodeId(), TARGET_NODE_ID), findSecondHopNodeId(second));
+    }
+
     @Test
     void forwardsToNeighborOfTargetAlthoughBothAreBusy() {
         RelayRouter router = createRouter(ORDINARY_NODE_ID);
@@ -205,6 +219,21 @@ final class LinkRelayTest {
                 senderNodeId, new RelayFrame(Kind.LINKS, Frames.NO_SHARD, 0, 0, payload.toByteArray()).encodeFrame());
         host.advanceMs(5);
         return host.sentFrames.get(host.sentFrames.size() - 1);
+    }
+
+    /** Returns the node to which the receiver of sent forwards that frame of the sale. */
+    private static int findSecondHopNodeId(SentFrame sent) {
+        MockRelayHost relayHost = new MockRelayHost();
+        RelayRouter relay = new RelayRouter(
+                sent.nodeId(), RelayRouter.DEFAULT_FRAMES_PER_SECOND, relayHost, relayHost, new SplittableRandom(1));
+        relay.updateDirectory(DIRECTORY);
+        relay.receivePeerFrame(SALE_NODE_ID, sent.frame().encodeFrame());
+        relayHost.advanceMs(5);
+        return relayHost.sentFrames.stream()
+                .filter(forwarded -> forwarded.frame().kind() == Kind.LINKS)
+                .findFirst()
+                .orElseThrow()
+                .nodeId();
     }
 
     private static byte[] encodeLinkFrame() {

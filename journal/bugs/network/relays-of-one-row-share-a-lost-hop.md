@@ -1,0 +1,39 @@
+# The relays of a popular event all forwarded through the same lost node
+
+**Found by** `scripts/simulate scale 1000` at 0239aded. Two seconds after five adjacent nodes were lost, the oldest call was 556 ms old,
+against a limit of 500. An [earlier run](slow-calls-after-adjacent-nodes-are-lost.md) had 1,966 ms.
+
+**Method.** That run takes 42 minutes. A shorter scenario on 300 nodes has the same symptom in five: one second of load, two of
+overload, three of recovery, and then the loss. A temporary trace listed every hop of the link frames of each call above 250 ms.
+
+**Cause.** The seven slowest pairs of shards all had the popular event at one end, whose relays were ordinary nodes with adjacent IDs.
+Those share a row of the grid, so each reached wallet node 66 through the lost node 2.
+
+| Time, ms | Path from the leader |
+|---|---|
+| 6 | 12, 2 |
+| 128 | 13, 2 |
+| 341 | 14, 2 |
+| 601 | 15, 10, 298, 66 |
+
+A relay gives up a neighbor 200 ms after its first frame to it, at the earliest. The leader moved on to the next relay at about that rate,
+so the detection started again each time. A larger cluster has more relays in the row.
+
+**Fix.** After an odd number of failed relays, a frame has the flag `usesAlternatePath`. The relay then prefers its other common neighbor
+with the target. The flag adds one byte to a routed frame.
+
+| 300 nodes, seed 1, one run each | Before | After |
+|---|---|---|
+| Slowest call after the loss, ms | 1,046 | 312 |
+| Oldest call one second after the loss, ms | 958 | 169 |
+| Median node's packets in that second | 3,086 | 3,045 |
+
+The second run also had the lower threshold of [automatic isolation](../operations/late-automatic-isolation.md). In both, the popular
+event had its dedicated shard before the loss.
+
+**Rejected without a run.** A timer for the relay's ping would not help, since each new relay still loses its first frames.
+
+**What remains.** A frame between two ordinary shards that passes a lost node still costs up to three link timeouts.
+The call of 556 ms on 1,000 nodes was not traced, so it may have had this cause instead.
+
+**Test.** `LinkRelayTest.changesRelayAndSecondHopForUnresponsiveTarget`.
