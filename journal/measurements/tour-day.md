@@ -46,3 +46,33 @@ Six to twelve nodes ran on four cores without a warm-up, at 4,000 attempts/s. Th
   clock, and not from that of `System.nanoTime`. The benchmark's test had only asserted a positive age, and now requires audited results.
 - With twelve nodes, the hot shard's leader handed over to a faster CPU four times in 8 s, and its decisions fell to 86 a second. Each loaded
   leader measured a speed of about 800, and its idle followers 1,900 to 3,500.
+
+## 40 servers, with shared shards
+
+`99768f3f` ran `tour-day-40.json` three times on 25 ordinary and 15 reserved two-core servers, with eight generators. `isolate` took 8.5 s, and put
+the 50 dates on four nodes, each of which led one shard and followed others. The zone was paused at 50 s and restarted at 65 s. All audits passed.
+
+| | Whole scenario | The same, under a profiler | Without watchers, feed and archive | Target |
+|---|---|---|---|---|
+| Worst event's paid p99, ms | 1,245 | 1,704 | 238 | 250 |
+| Shed calls; failed checkouts | 570,626; 1,188 | 37,480; 0 | 0; 0 | |
+| Longest gap of an event; of a wallet shard, ms | 390; 264 | 282; 243 | 236; 216 | 1,500 |
+| Recovery after the zone's loss | never | never | 3 s | 10 s |
+| Age of seat maps; of availability, p99 in ms | 4,719; 4,719 | 1,049; 1,180 | | 500; 2,000 |
+| Feed lag; archive lag, p99 in ms | 1,400; 5,811 | 1,328; 4,899 | | 1,000; 5,000 |
+| Hot nodes' busy cores; steal | 1.06; 0.18 | 1.13; 0.18 | 1.03; 0.03 | |
+| Generators' send lag, p99 in ms | 3 | 43 | 26 | 10 |
+
+- No run is valid: the first shed calls, and the others' generators lagged. The last run also had the least steal, so **the columns do not isolate the cost of the readers**.
+- **A hot node is nearly full at 20,000 attempts/s**, where a single event's leader carries 120,000. It used about 0.6 cores in the first wave and 0.8 at the peak,
+  so much of the cost does not depend on the rate. The packer's capacities come from `churn`, and leave no room for steal here.
+- The profile is flat: executing calls 24%, disk threads 14%, sockets 9%, applying other shards' batches 7%, and seat maps 5% of the samples.
+  **One event loop had 72% of them and the other 2%**, since a node's leader and followers share a loop.
+- In the first run, two shards moved to nodes with about 0.9 cores of steal just after the zone's return, and the hottest leader shed until the end.
+  The first guess, the returning nodes' warm-up, had no evidence: no leader moved to them.
+- Uniform background on the 25 ordinary servers carried 230,000 calls/s for 30 s at a p99 of 162 ms, in a valid run.
+
+## 300 servers
+
+**Questions.** The small runs had an eighth of the rates, so no shard had more than a fifth of the hottest date's load. Do the hottest shards, the shared
+relays and the divided audit carry the full tour? What does the loss of 100 servers cost? Does T7 hold?
