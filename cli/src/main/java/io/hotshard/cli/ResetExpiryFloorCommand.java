@@ -6,6 +6,7 @@ import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.ClusterSurvey;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -16,14 +17,22 @@ import picocli.CommandLine.Option;
         name = "reset-expiry-floor",
         description = "Resumes writes on shards whose expiry floor an earlier release left in the future.")
 final class ResetExpiryFloorCommand extends ClusterCommand {
+    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
     @Option(
             names = "--clocks-are-correct",
             description = "Confirms the nodes' present time. Without this, nothing changes.")
     private boolean areClocksCorrect;
 
     @Override
-    public Integer call() throws IOException {
-        AdminClient admin = new AdminClient(readClusterFile());
+    public Integer call() throws IOException, InterruptedException {
+        resetFloors(new AdminClient(readClusterFile()), MAX_ATTEMPT_COUNT);
+        return SUCCESS;
+    }
+
+    /** Leadership can move during a reset. The next attempt then checks the new leader's clock. */
+    private void resetFloors(AdminClient admin, int attemptCount) throws IOException, InterruptedException {
         ClusterSurvey survey = admin.surveyCluster();
         if (survey.status().shards().isEmpty()) {
             throw new IOException("no node gave its status; see 'hotshard status'");
@@ -43,11 +52,19 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
                     + " times can execute a second time. Check the clocks, and confirm with --clocks-are-correct");
         }
         for (ShardStatus leader : leaders) {
-            admin.resetExpiryFloor(leader.nodeId(), leader.shardId());
+            try {
+                admin.resetExpiryFloor(leader.nodeId(), leader.shardId());
+            } catch (IOException e) {
+                if (attemptCount == 1) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_DELAY);
+                resetFloors(admin, attemptCount - 1);
+                return;
+            }
             getOutput().println("Shard " + leader.shardId() + " is reset, and accepts writes in 60 s.");
         }
         requireLeaders(survey);
-        return SUCCESS;
     }
 
     private void checkClock(ShardStatus leader) throws IOException {
