@@ -122,6 +122,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The slow seconds of a long run](measurements/long-runs.md)
 - [An independent test of the memory budget](measurements/memory-limits.md)
 - [Tracing the slowest paid orders, and the start of a sale](measurements/one-machine-tail.md)
+- [The targets on one machine](measurements/one-machine-targets.md)
 - [Rollback, tokens, settings, readiness and shared shards under faults](measurements/operations-under-faults.md)
 - [What would make an ordinary server cheaper](measurements/ordinary-servers.md)
 - [The cost of many owners](measurements/owner-fanout.md)
