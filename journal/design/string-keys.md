@@ -48,6 +48,19 @@ These figures are from four cores of a shared 32-core machine with a load averag
 | `get` | 788 | 918 | 1,208 | 875 |
 | `put` of a row that the call has not read | 866 | 1,036 | 1,427 | 965 |
 
+**The target of 200 ns is missed here.** In three further runs, a `String` key cost 261 to 279 ns more than the integer key with the same text for a `get`, and 366 to 477 ns more for
+such a `put`. The key's own code explains about 120 ns. A `UUID` key, which has no digest, shows that 16 random key bytes cost about 80 ns more than 8. The `put` also looks its row up twice. A
+`put` that follows a `get` reuses the digest, and could skip that lookup too; that is not built.
+
+Integer tables have one more constant test for each access. `scripts/benchmark-executor` could not resolve 2% on these cores. The leader's CPU time per call, against the commit before the change:
+
+| Mix | Ratio in each alternating run | Median |
+|---|---|---|
+| `churn` | 1.06, 1.04, 0.98, and with other changes of that hour 1.04, 0.92, 1.02 | 1.03 |
+| `shop-sales` | 0.97, 1.12, 0.99 | 0.99 |
+
+The log's bytes per call were equal, and the leader's allocation differed by at most 4 of 1,045 bytes.
+
 The first version read the store twice for a `get`, once to compare and once to decode, and three times for a `put`. Comparing inside the read, and looking for a
 merged deletion only in a write set that has one, cut a `get`'s excess over `long` within the function from about 380 to 300 ns.
 
