@@ -34,6 +34,20 @@ event had its dedicated shard before the loss.
 **Rejected without a run.** A timer for the relay's ping would not help, since each new relay still loses its first frames.
 
 **What remains.** A frame between two ordinary shards that passes a lost node still costs up to three link timeouts.
-The call of 556 ms on 1,000 nodes was not traced, so it may have had this cause instead.
+
+**1,000 nodes still miss the limit, for another reason.** With the fix, seed 1 ran six seconds of load and then the loss, without the overload
+steps and the audit. No call failed, and the p99 stayed at 104 ms or less. The slowest completed call of the popular event took 501 ms.
+But two seconds after the loss, the oldest call was **1,735 ms** old. That call had not ended, so it has no trace.
+
+The three slowest completed calls (1,153, 1,128 and 557 ms) all ran on the new leader of shard 0, whose old leader was lost. The traces
+of the first two agree. The first frame to a wallet shard and its probes went from relays in row 0 to the lost nodes 1 and 2. The next probe followed
+**1.0 s later**, and was answered within 5 ms. That interval equals `LinkTimeouts.MAX_URGENT_TIMEOUT_NS`, and other leaders probed after 30 to 170 ms.
+
+An untested explanation: a new leader contacts all 960 shards, and their late or deferred acknowledgements count as response times.
+A mean of 167 ms gives the maximum timeout. The next step is to print that leader's samples in `RetransmissionTimer.recordResponse`.
+A loss after two seconds of load reaches this state in about eight minutes.
+
+**Simulation speed.** A profile of the first loaded second on 1,000 nodes had no method above 6% of self time. On 200 nodes, the parallel
+collector with huge pages and compact headers took 74 s against 86 s, with identical reports. That was one pair on a shared machine, so the defaults are unchanged.
 
 **Test.** `LinkRelayTest.changesRelayAndSecondHopForUnresponsiveTarget`.

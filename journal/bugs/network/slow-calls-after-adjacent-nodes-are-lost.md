@@ -41,6 +41,6 @@ zero-filled and synced pages. With that, the fix above and a heap of 7 GiB, seed
 
 **The last step still fails its limit of 500 ms.** A call that began 34 ms after the loss was unanswered, and the median node's packets
 rose from 2,530 to 3,100 a second. That was not traced, and no run without the fix has reached this step.
-A [later trace](relays-of-one-row-share-a-lost-hop.md) on 300 nodes found a likely cause.
+[Later traces](relays-of-one-row-share-a-lost-hop.md) found two causes, of which one is fixed.
 
 **Tests.** `LinkTimeoutsTest`, and `LinkRelayTest.prefersNeighborWithLatestAnswerOnlyAfterFailure`.

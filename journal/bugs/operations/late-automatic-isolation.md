@@ -19,6 +19,9 @@ to reserved nodes or to a shared shard. It stays 50% for ordinary nodes.
 | Isolation starts after, ms: before | 4,873 | 3,873 | 3,573 |
 | With the first change alone | 3,573 | 3,573 | 3,573 |
 
+With both changes, on 1,000 nodes and seed 1, the isolation started in the fourth second and ended in the sixth. Before, it ended in the eighth.
+The third most popular event was then placed on the same three reserved nodes as the second.
+
 **A third bug.** With the first change, a seed of `BalancingSimulationTest` lost a node of a new shard, to which the controller was
 moving an announced partition from an overloaded shared shard. The controller abandoned the new shard, and the partition's isolation with
 it, so the partition went to an ordinary shard in the middle of its sale. It now stays isolated in the shard that owns it.
