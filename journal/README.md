@@ -121,6 +121,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An independent check of loans from several owners, arbiters and the schema lineage](measurements/loans-and-arbiters-check.md)
 - [The slow seconds of a long run](measurements/long-runs.md)
 - [An independent test of the memory budget](measurements/memory-limits.md)
+- [String keys and import under faults](measurements/object-keys-and-import-faults.md)
 - [Tracing the slowest paid orders, and the start of a sale](measurements/one-machine-tail.md)
 - [The targets on one machine](measurements/one-machine-targets.md)
 - [Rollback, tokens, settings, readiness and shared shards under faults](measurements/operations-under-faults.md)

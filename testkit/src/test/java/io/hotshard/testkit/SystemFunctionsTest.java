@@ -61,6 +61,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The functions behind import and delete-partition, beside loans, cached rows, scheduled calls and faults. */
 final class SystemFunctionsTest {
@@ -122,6 +124,16 @@ final class SystemFunctionsTest {
         assertEquals(List.of(new LaterAccount("a", 2, 7)), requests.exportTable(laterTable));
         importRows(laterTable, ConflictPolicy.REPLACE, List.of(new LaterAccount("a", 2, 8)));
         assertEquals(List.of(new LaterAccount("a", 2, 8)), requests.exportTable(laterTable));
+    }
+
+    @Test
+    void repeatsTheImportOfALaterVersion() {
+        record LaterAccount(@PartitionId String email, long value, long appended) {}
+        Table<LaterAccount> laterTable = Table.defineLendable(1, "accounts", EMAIL, LaterAccount.class);
+        List<LaterAccount> rows =
+                List.of(new LaterAccount("a", 1, 7), new LaterAccount("a", 1, 7), new LaterAccount("a", 1, 8));
+
+        assertEquals(new RowCounts(1, 0, 1, 1), importRows(laterTable, ConflictPolicy.SKIP, rows));
     }
 
     @Test
@@ -216,6 +228,17 @@ final class SystemFunctionsTest {
                 results.stream().mapToInt(DeletionResult::scheduledCallCount).sum());
         assertEquals(Set.copyOf(labels.subList(2400, 2500)), Set.copyOf(requests.exportTable(LABELS)));
         assertEquals(List.of(new Account(neighbor, 1000)), requests.exportTable(ACCOUNTS));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a scheduled call stores only the hash of its partition",
+            withExceptions = AssertionFailedError.class)
+    void keepsTheScheduledCallsOfACollidingPartition() {
+        call(SCHEDULE, new Account(FIRST_TEXT, 1));
+
+        assertEquals(
+                0, deletePartition(createFirstStep(COLLIDING_TEXT)).getFirst().scheduledCallCount());
     }
 
     /** The shard is idle, so only the cost of the empty log objects makes its next base due. */

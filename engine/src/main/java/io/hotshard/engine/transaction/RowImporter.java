@@ -86,7 +86,9 @@ final class RowImporter {
         if (equalsCurrentValue(value.getArray(), value.getPosition(), value.getRemainingBytes())) {
             return true;
         } else if (value.getRemainingBytes() >= currentValue.getLength()) {
-            return false;
+            // A later version's value also has the fields that the running one does not know.
+            transaction.appendUnknownFields(rowTable, partitionId, firstKey, secondKey, currentValue);
+            return equalsCurrentValue(value.getArray(), value.getPosition(), value.getRemainingBytes());
         }
         ByteReader reader = new ByteReader(value.getArray(), value.getPosition(), value.getRemainingBytes());
         ByteWriter completeValue = new ByteWriter();

@@ -425,6 +425,11 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return row != null;
     }
 
+    /** Writes the fields of a later version that {@link #tryEncodeCurrentRow} has omitted. */
+    void appendUnknownFields(Table<?> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
+        unknownFields.appendFields(createKey(table, partitionId, firstKey, secondKey), output);
+    }
+
     /** Puts a row whose value is the remainder of value, which any version can have encoded. It keeps unknown fields, as a put does. */
     <R extends Record> void putValue(
             Table<R> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
