@@ -28,3 +28,10 @@ At 6403dccc the zone was killed after 10 s and restarted after 25, and the next 
 
 Before aa65d158, be72cad2 had a gap of 150 at the kill and of 12.6 s at the restart. With `FAULT=pause` and no restart, 40c8bb0d had a gap
 of 255 and a paid p99 of 83. Each is one run.
+
+## A probable hang at the start of nodes
+In the last comparison, against 8b68dd51, the third `scripts/benchmark churn --duration 8` of 11c522c9 reached a timeout of 125 s on a quiet host.
+It had used 699 CPU seconds, about one warm-up of 16 cores; the other two took 74 and 80 s, and 868 and 931 CPU seconds. The two timeouts of
+e5e2c126 used about two warm-ups, and both runs of the zone's loss waited for restarted nodes. So blaming the slow start alone was a wrong guess:
+a node probably sometimes fails to become ready. No log of these runs was kept. To find the cause, repeat `local start --nodes 8 --cpu-list 0-15`,
+and take the status and thread dumps of the nodes after 70 s.
