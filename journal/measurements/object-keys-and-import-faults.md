@@ -23,7 +23,7 @@ Calls went over HTTP, and a model in Python computed the expected rows.
 |---|---|---|
 | A CSV row whose only cell was `""` or a space was dropped without an error. | It counted as an empty row. | Fixed |
 | After a rollback, a table conflicted with its own export. | The comparison included the withdrawn version's fields. | Fixed |
-| After that fix, a file of the withdrawn version conflicted with identical rows. | The comparison never included them. | Fixed: either form is identical. |
+| After that fix, a file of the withdrawn version conflicted with identical rows. | The comparison never included them. | Fixed: either form is identical, and so are the defaults of fields that the stored row lacks. |
 | An export from before an appended field could not be imported. | Only the running version parsed it. | Fixed by `import --application` |
 | `export --partition` and `delete-partition` refused a digest, which the manual allowed. | A numeric string without quotes would otherwise report an erasure of no rows. | The manual is corrected. |
 | `delete-partition` deletes the scheduled calls of a colliding partition ID. | A scheduled call stores only its partition's hash. | Open. A fix must store the original ID, or run the function's home selector. |

@@ -134,6 +134,13 @@ final class SystemFunctionsTest {
                 List.of(new LaterAccount("a", 1, 7), new LaterAccount("a", 1, 7), new LaterAccount("a", 1, 8));
 
         assertEquals(new RowCounts(1, 0, 1, 1), importRows(laterTable, ConflictPolicy.SKIP, rows));
+        importRows(ACCOUNTS, ConflictPolicy.FAIL, List.of(new Account("b", 1)));
+        assertEquals(
+                new RowCounts(0, 0, 1, 1),
+                importRows(
+                        laterTable,
+                        ConflictPolicy.SKIP,
+                        List.of(new LaterAccount("b", 1, 0), new LaterAccount("b", 1, 7))));
     }
 
     @Test
