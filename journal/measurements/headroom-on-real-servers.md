@@ -63,3 +63,19 @@ The leader built no backlog. It used 0.75 cores and 2,500 packets/s. The slow se
 
 1. Do T1, T2, T5, T10 and T11 hold on 300 servers with 400 GB, for three different hot leaders? Does the handover stay quiet there?
 2. Does `largest.json` now run on 1,000 machines? The simulator has no tunnel, no steal and no JIT, and the only real attempt collapsed.
+
+The [figures of the 300 servers](../../docs/performance-at-scale.md#one-event-on-300-servers) are in the manual. What lies behind them:
+
+- **Run A failed because of steal.** Its leader lost a whole core to the hypervisor just before the sale and for its first 4 s. One follower lost 0.45 cores.
+  The other was fast, but had handed over while idle 105 s earlier, and so still reported its low speed. `fc2a64bc` corrects that, and has not met the case on real servers.
+  In the later seconds, rejections and background calls had nearly the same p99 as paid orders. Four of the 24 generators lost about two cores to steal, which is the likely cause.
+- Steal came in bursts, also on idle machines: at one instant, 5 of the 32 reserved ones lost over half of their demand. The isolated shards made nine handovers
+  in 22 minutes, none during their own run. Ordinary servers made 140.
+- A call took 4.4 to 5.8 us of the leader's process at 80,000 attempts/s, and 3.7 us at 120,000, so much of its cost is per cycle.
+- The runs lack the 12 ms cycle of `1853bd63`, which lowered the p99 from 107 to 83 ms on 42 shards.
+- The history loaded in 178 s. The divided audits took 7 to 33 s. After a restart of all nodes, the shards were healthy in 42 s and the nodes warm in 151 s.
+- The run cost about 380 core-hours, of which 70 were lost to a scenario file with an invalid name. Validate the file on one machine first.
+
+**The 1,000 machines were not run,** because `scripts/simulate scale 1000` does not pass. Its `ScaleTest` takes 42 minutes, and
+[still has slow calls](../bugs/network/relays-of-one-row-share-a-lost-hop.md) after the loss of five nodes. Its `ZoneLossTest` took 106 minutes at `be72cad2`, and passed 11 of 12 checks.
+The twelfth found gaps of 2,072 ms for the event and 2,299 ms for a wallet shard. That was not traced.

@@ -67,7 +67,7 @@ isolating the second event chose another leader. That comparison is the next thi
 - **Backoff alone** failed the test of a late owner by 127 ms. Hence the held probes.
 
 ## What remains
-- **Goodput per server on 180 servers is 44 to 60% of that on 30** ([figures](../../docs/performance-at-scale.md#180-one-core-servers)).
+- **Goodput per server on 180 servers is 44 to 60% of that on 30** ([figures](scale-before-a1e7bf5d.md#180-one-core-servers)).
   At 8,000 offered calls/s a server sends 1,255 merged link frames, 588 replies and 463 acknowledgements a second, and its
   loop waits for the core three times as long as it runs. Commits fall to about 25 a second, but links still flush every 11 ms and
   acknowledgements leave after 10 ms. Both should follow the commits; that was not tried.

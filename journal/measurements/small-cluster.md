@@ -115,7 +115,7 @@ On one machine, with 200,000 background calls/s, five short runs shared one clus
 
 ## The last round, at 8cfc67b
 
-[performance-at-scale.md](../../docs/performance-at-scale.md#eight-two-core-servers) has its table of `churn`. The paid p99 of `churn` was
+[An earlier page of the manual](scale-before-a1e7bf5d.md#eight-two-core-servers) has its table of `churn`. The paid p99 of `churn` was
 80, 54 and 80 on A, B and C, or 1.02 to 1.13 times the reference's. That of `onsale` was 94, 67 and 164.
 
 - **B became the fastest machine**, at 0.78 cores in place of 1.39. The reference's leader fell likewise, from 1.3 to 0.8, so the

@@ -76,3 +76,34 @@ the 50 dates on four nodes, each of which led one shard and followed others. The
 
 **Questions.** The small runs had an eighth of the rates, so no shard had more than a fifth of the hottest date's load. Do the hottest shards, the shared
 relays and the divided audit carry the full tour? What does the loss of 100 servers cost? Does T7 hold?
+
+`16892bc8` ran `tour-day.json` on 210 ordinary and 90 reserved servers without stored history, with 40 generators. The [manual](../../docs/performance-at-scale.md#a-tour-on-300-servers) has the figures.
+
+- **The sale was overloaded from its first wave**, with 25,000 to 80,000 calls shed each second. The simulator had passed the same rates.
+  The eight hot leaders averaged 1.23 busy cores, where these machines stall. The controller had warned about the hottest date, and the scenario forces the isolation.
+- In the first wave, the logged slow calls had mostly waited for rows (250 to 1,000 ms), and hardly in the queue. Several leaders waited for the same few wallet shards.
+- The worst seconds came after the zone's return. One wallet shard paid no order for 14.6 s. Neither was traced.
+- The one feed reader and the one archive worker ran on the coordinator, and fell over two minutes behind.
+- `isolate` took 10 s, and the divided audit 88 s.
+- Uniform background at 2 million calls/s followed on the same nodes, without a ramp. Only 158 of the 210 ordinary servers still led a shard, since leaders had not returned.
+
+**A second attempt** on the same machines had no watchers, feed or archive, and a patched scenario that passed `nodeCallsPerSecond=110000`. That gave 12 hot shards.
+It ran for 150 s, and lost the zone at 90 s. Its audit passed too.
+
+| | 8 shards, with readers | 12 shards, without |
+|---|---|---|
+| Paid orders/s at the peak, before the fault | 240,000 to 320,000 | 325,000 to 375,000 |
+| Paid p99 of those seconds, ms | 700 to 1,900 | 1,100 to 6,400 |
+| Background p99 of those seconds, ms | 230 to 510 | 570 to 2,900 |
+| Shed calls in all | 48.5 million | 29.8 million |
+| Longest gap of a date; of a wallet shard, ms | 174; 14,593 | 7,724; 37,950 |
+| Busy cores of hot leaders; of wallet leaders | 1.23; 0.99 | 0.94; 1.00 |
+| Generators' send lag, p99 in ms | 37 | 1,327 |
+
+- **More hot shards alone do not carry the tour.** With more orders admitted, the background's p99 rose as well, which points at the ordinary servers or the generators.
+  The generators used two cores each and lost 0.8 to steal, so they are not ruled out. No machine was profiled.
+- The sampled seconds of the first nine shed 28,000 to 80,000 calls/s in both runs, at a third of the peak rate. In the second run, seconds 12 to 24 then shed nothing.
+- While the zone was down, wallet shard 141 went through about eight terms in 40 s and committed almost nothing. Whether one of its two nodes was stalled was not examined.
+- Ordinary servers logged about 600 and 340 transfers of leadership in the two clusters' lives.
+- Next steps: profile a wallet server and a relay at the full rate, use more generators, recalibrate the simulator's costs and the packer's capacity from these runs,
+  and give a node's followers its idle event loop.
