@@ -32,9 +32,20 @@ Only the last was built. The others' numbers are computed from earlier measureme
 With retention as the default of every test's options, four cases of `CheckpointSpaceTest` failed. They define a full disk as the used space plus 24 KiB,
 and the replica made room by releasing its retained files. Scripted scenarios now retain nothing unless they ask for it. The random simulations retain.
 
+A stop between a compaction and the renames left a gap, because the recovery deleted every segment file outside the log. That was first accepted, since
+other replicas compact at other times. Then `ChangeFeedTest` failed in 2 of 9 full runs: it stops its only replica as soon as it sees a compaction. A cursor also seemed expired while
+the compaction's header was being written.
+
+| Option | Consequence |
+|---|---|
+| The recovery retains every old segment that continues the log | Released and spare files look the same, so erased values would return with a new time. |
+| Rename before the compaction | The recovery and running reads would have to find live segments under two names. |
+| **List the segments and their offsets in a file before the header** (`ConversionFile`) | One more small file and two fsyncs in the log's queue for each compaction. The recovery completes the listed renames. |
+
+`RetainedLogTest` crashes after each disk step of a compaction, with and without a power loss.
+
 ## Limits
 
-- A crash between a compaction and the renames, a few milliseconds later, leaves that replica a gap. The other replicas compact at other times.
 - A new replica gets a checkpoint, and no retained files. Replacing all replicas of a shard therefore expires older cursors.
 - `DiskMonitor` lists the replica's directory five times a second. Its cost with thousands of retained files was not measured.
 

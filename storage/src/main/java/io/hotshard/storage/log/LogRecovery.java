@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the longest intact prefix of a log, makes it durable and deletes all other segment files.
+ * Reads the longest intact prefix of a log, makes it durable, and retains or deletes all other segment files.
  *
  * <p>Only one group is ever unsynced. An unreadable record is therefore a torn write if no later group exists, and
  * damage otherwise. Damage within the very last group looks like a torn write, unless a {@link DurableEndFile} covers it.
@@ -77,7 +77,7 @@ final class LogRecovery {
             new VoteFile(vote.hardState(), true).write(files);
         }
         sealLastSegment();
-        deleteUnusedFiles(fileNames);
+        deleteUnusedFiles(fileNames, intact);
         if (!intact) {
             // The repaired log uses the lost sequences again.
             files.deleteDurablyIfExists(DurableEndFile.NAME);
@@ -208,10 +208,14 @@ final class LogRecovery {
     }
 
     /** Spare files go too, because a torn write can have left records in them whose sequence is used again. */
-    private void deleteUnusedFiles(List<String> fileNames) throws IOException {
+    private void deleteUnusedFiles(List<String> fileNames, boolean intact) throws IOException {
         List<String> usedFileNames =
                 index.getSegments().stream().map(Segment::getFileName).toList();
-        for (String fileName : fileNames) {
+        List<String> unusedFileNames =
+                fileNames.stream().filter(name -> !usedFileNames.contains(name)).toList();
+        // After damage, a file that the log does not use can still have been part of it.
+        ConversionFile.completeConversions(files, intact ? unusedFileNames : List.of());
+        for (String fileName : listSegmentNames()) {
             if (!usedFileNames.contains(fileName)) {
                 files.deleteFile(fileName);
             }

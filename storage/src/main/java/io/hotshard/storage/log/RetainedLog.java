@@ -27,6 +27,9 @@ public final class RetainedLog {
     private final SpareFiles spareFiles;
     private final NavigableMap<Long, RetainedSegment> segmentsByFirstIndex = new TreeMap<>();
 
+    /** The segments whose compaction is not yet durable. */
+    private final Set<RetainedSegment> compactingSegments = new HashSet<>();
+
     /** The segments whose files have yet to get their names. */
     private final Set<RetainedSegment> convertingSegments = new HashSet<>();
 
@@ -50,7 +53,7 @@ public final class RetainedLog {
     /** Deletes the retained segments of a closed log. Blocks. */
     public static void deleteFiles(FileSystem files) throws IOException {
         for (String fileName : files.listFiles()) {
-            if (RetainedSegment.describeFile(files, fileName) != null) {
+            if (ConversionFile.isFileName(fileName) || RetainedSegment.describeFile(files, fileName) != null) {
                 files.deleteFile(fileName);
             }
         }
@@ -75,7 +78,9 @@ public final class RetainedLog {
     }
 
     public boolean containsEntry(long index) {
-        return findSegment(index) != null;
+        return findSegment(index) != null
+                || compactingSegments.stream()
+                        .anyMatch(segment -> segment.firstIndex() <= index && index <= segment.lastIndex());
     }
 
     /** Reads like {@link Log#readEntries}. The list is empty if the segment is absent, damaged or being renamed. */
@@ -129,22 +134,49 @@ public final class RetainedLog {
         sizeBytes = 0;
     }
 
-    /** Returns whether it has taken source, which is durably no part of the log, and whose entries are committed. */
-    boolean tryRetainSegment(Segment source) {
-        if (!enabled || source.getLastIndex() < source.getFirstIndex()) {
-            return false;
+    /** Returns the list of the compacted segments to retain, or null for none. {@link #finishCompaction} must follow. */
+    @Nullable
+    ConversionFile startCompaction(List<Segment> sources) {
+        List<SegmentConversion> conversions = sources.stream()
+                .filter(source -> enabled && source.getLastIndex() >= source.getFirstIndex())
+                .map(source -> SegmentConversion.planConversion(source, wallTimeMs))
+                .toList();
+        conversions.forEach(conversion -> compactingSegments.add(conversion.target()));
+        return conversions.isEmpty() ? null : new ConversionFile(conversions);
+    }
+
+    /**
+     * Returns the names of the files that it has taken. All those of list are durably no part of the log.
+     *
+     * @param canRetain false if a reset may have replaced their entries
+     */
+    Set<String> finishCompaction(ConversionFile list, boolean canRetain) {
+        Set<String> takenFileNames = new HashSet<>();
+        for (SegmentConversion conversion : list.conversions()) {
+            compactingSegments.remove(conversion.target());
+            if (enabled && canRetain) {
+                retainSegment(conversion);
+                takenFileNames.add(conversion.sourceName());
+            }
         }
-        RetainedSegment segment = RetainedSegment.describeSegment(source, wallTimeMs);
+        Disk.Task<Boolean> deletion = files -> {
+            files.deleteDurablyIfExists(list.name());
+            return true;
+        };
+        disk.submit(Disk.Queue.BACKGROUND, deletion, _ -> {});
+        return takenFileNames;
+    }
+
+    private void retainSegment(SegmentConversion conversion) {
+        RetainedSegment segment = conversion.target();
         addSegment(segment);
         convertingSegments.add(segment);
         spareFiles.recordRetainedFile();
-        Disk.Task<RetainedSegment> conversion = files -> {
-            segment.convertFile(files, source);
-            files.syncDirectory();
+        Disk.Task<RetainedSegment> task = files -> {
+            conversion.convertFile(files);
             return segment;
         };
-        disk.submit(Disk.Queue.BACKGROUND, conversion, convertingSegments::remove);
-        return true;
+        disk.submit(Disk.Queue.BACKGROUND, task, convertingSegments::remove);
     }
 
     private void addSegment(RetainedSegment segment) {

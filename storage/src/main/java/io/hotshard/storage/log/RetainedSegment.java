@@ -3,7 +3,6 @@ package io.hotshard.storage.log;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.FileSystem.OpenFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -55,20 +54,6 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
         return NAME_PREFIX + firstIndex + "-" + lastIndex + "-" + endOffset + "-" + timeMs;
     }
 
-    /** Adds the offsets to the file of segment, and renames it. The caller syncs the directory. */
-    void convertFile(FileSystem files, Segment segment) throws IOException {
-        ByteBuffer offsets = ByteBuffer.allocate(getTableOffset(lastIndex + 2) - endOffset);
-        for (long index = firstIndex; index <= lastIndex; index++) {
-            offsets.putInt(segment.getEntryStartOffset(index));
-        }
-        offsets.putInt(segment.getEntryEndOffset(lastIndex));
-        try (OpenFile file = files.openFile(segment.getFileName())) {
-            file.write(endOffset, offsets.flip());
-            file.sync();
-        }
-        files.renameFile(segment.getFileName(), getFileName());
-    }
-
     /** Reads the entry at fromIndex, and as many later ones as fit in maxBytes. Damage causes an IOException. */
     List<LogEntry> readEntries(FileSystem files, long fromIndex, int maxBytes) throws IOException {
         long maxIndex = Math.min(lastIndex, fromIndex + maxBytes / LogRecord.HEADER_BYTES);
@@ -101,7 +86,7 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
                 && IntStream.range(1, offsets.length).allMatch(index -> offsets[index] > offsets[index - 1]);
     }
 
-    private int getTableOffset(long index) {
+    int getTableOffset(long index) {
         return endOffset + (int) (index - firstIndex) * Integer.BYTES;
     }
 }

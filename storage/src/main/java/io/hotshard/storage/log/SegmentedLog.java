@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -311,8 +312,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
                 index.removeSegmentsThrough(Math.min(entryIndex, Math.min(durableIndex, maxCompactionIndex)));
         if (!removed.isEmpty()) {
             releaseCache(getStartPosition().index());
-            LogIndex compactedIndex = index;
-            retireSegments(removed, () -> index == compactedIndex);
+            retireSegments(removed, retainedLog.startCompaction(removed));
         }
     }
 
@@ -367,7 +367,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
         releasedIndex = durableIndex;
         evictedIndex = durableIndex;
         retainedLog.releaseSegmentsAfter(position.index());
-        retireSegments(removed, () -> false);
+        retireSegments(removed, null);
     }
 
     @Override
@@ -450,15 +450,21 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     /** Writes a segment header that excludes the removed segments, and retains or reuses their files once it is durable. */
-    private void retireSegments(List<Segment> removed, BooleanSupplier canRetain) {
+    private void retireSegments(List<Segment> removed, @Nullable ConversionFile retainedList) {
         removalCount.incrementAndGet();
+        if (retainedList != null) {
+            queuedWrites.add(retainedList::write);
+        }
+        LogIndex currentIndex = index;
         queueNewSegment();
         long removedBytes = removed.stream().mapToLong(Segment::getEndOffset).sum();
         retiringBytes += removedBytes;
         queuedCallbacks.add(() -> {
             retiringBytes -= removedBytes;
+            Set<String> retainedNames =
+                    retainedList == null ? Set.of() : retainedLog.finishCompaction(retainedList, index == currentIndex);
             for (Segment segment : removed) {
-                if (!canRetain.getAsBoolean() || !retainedLog.tryRetainSegment(segment)) {
+                if (!retainedNames.contains(segment.getFileName())) {
                     spareFiles.recycleFile(segment.getWrittenFile());
                 }
             }

@@ -4,18 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class RetainedLogTest {
     private static final int SEGMENT_BYTES = 4096;
@@ -45,21 +43,43 @@ class RetainedLogTest {
         assertEquals(7, log.getRetainedLog().getOldestTimeMs());
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the recovery deletes the compacted segments that have yet to be renamed",
-            withExceptions = AssertionFailedError.class)
-    void keepsCompactedEntriesAfterACrashBeforeTheirRename() throws IOException {
-        appendEntries(1, 50, 200);
-        log.compactPrefix(log.getLastIndex());
-        while (!log.getRetainedLog().containsEntry(1)) {
-            if (!disk.runStep(Disk.Queue.LOG)) {
-                throw new IllegalStateException("the compaction has retained no segment");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsEveryEntryAfterACrashAtAnyStepOfACompaction(boolean losesPower) throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int stepCount = 0; stepCount < 60; stepCount++) {
+            appendEntries(1, 50, 200);
+            long lastIndex = log.getLastIndex();
+            log.compactPrefix(lastIndex);
+            for (int step = 0; step < stepCount / 2; step++) {
+                assertTrue(log.getRetainedLog().containsEntry(lastIndex), "step=" + step);
+                disk.runRandomStep(random);
             }
-        }
-        log = openLog(SEGMENT_BYTES);
+            if (losesPower) {
+                files.losePower();
+            }
+            log = openLog(SEGMENT_BYTES);
 
-        assertTrue(log.getStartPosition().index() == 0 || log.getRetainedLog().containsEntry(1));
+            for (long index = 1; index <= log.getStartPosition().index(); ) {
+                List<LogEntry> entries = readEntries(index, SEGMENT_BYTES);
+                assertFalse(entries.isEmpty(), "index=" + index + " stepCount=" + stepCount);
+                assertEquals(index, entries.getFirst().index());
+                index += entries.size();
+            }
+            assertEquals(lastIndex, log.getLastIndex());
+            assertTrue(files.listFiles().stream().noneMatch(ConversionFile::isFileName));
+        }
+        assertTrue(log.getStartPosition().index() > 2500);
+    }
+
+    @Test
+    void doesNotRestoreReleasedSegmentsAtAnOpening() throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        log.getRetainedLog().releaseOldestSegment();
+        disk.runUntilIdle();
+
+        assertFalse(openLog(SEGMENT_BYTES).getRetainedLog().containsEntry(1));
     }
 
     @Test
