@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.hotshard</groupId>
     <artifactId>hotshard-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>hotshard-kafka</artifactId>
   <description>The Kafka Connect source of the change feed, as one plugin jar</description>
@@ -77,6 +77,7 @@
                   <include>com.fasterxml.jackson.core:*</include>
                 </includes>
               </artifactSet>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <manifestEntries>

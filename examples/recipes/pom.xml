@@ -7,7 +7,7 @@
   <description>Recipes for a ticket seller on Hotshard</description>
 
   <properties>
-    <hotshard.version>0.1.0-SNAPSHOT</hotshard.version>
+    <hotshard.version>0.4.0</hotshard.version>
     <!-- The unpacked release archive. Change this when you copy the project elsewhere. -->
     <hotshard.home>${project.basedir}/../..</hotshard.home>
     <maven.compiler.release>25</maven.compiler.release>
@@ -18,10 +18,9 @@
     <repository>
       <id>hotshard</id>
       <url>file://${hotshard.home}/maven</url>
-      <snapshots>
-        <updatePolicy>always</updatePolicy>
+      <releases>
         <checksumPolicy>ignore</checksumPolicy>
-      </snapshots>
+      </releases>
     </repository>
   </repositories>
 

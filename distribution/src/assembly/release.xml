@@ -144,32 +144,32 @@
       <directory>../api/target</directory>
       <outputDirectory>maven/io/hotshard/hotshard-api/${project.version}</outputDirectory>
       <includes>
-        <include>*-sources.jar</include>
-        <include>*-javadoc.jar</include>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
       </includes>
     </fileSet>
     <fileSet>
       <directory>../client/target</directory>
       <outputDirectory>maven/io/hotshard/hotshard-client/${project.version}</outputDirectory>
       <includes>
-        <include>*-sources.jar</include>
-        <include>*-javadoc.jar</include>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
       </includes>
     </fileSet>
     <fileSet>
       <directory>../testkit/target</directory>
       <outputDirectory>maven/io/hotshard/hotshard-testkit/${project.version}</outputDirectory>
       <includes>
-        <include>*-sources.jar</include>
-        <include>*-javadoc.jar</include>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
       </includes>
     </fileSet>
     <fileSet>
       <directory>../ticketing/target</directory>
       <outputDirectory>maven/io/hotshard/hotshard-ticketing/${project.version}</outputDirectory>
       <includes>
-        <include>*-sources.jar</include>
-        <include>*-javadoc.jar</include>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
       </includes>
     </fileSet>
     <fileSet>
