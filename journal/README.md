@@ -112,6 +112,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An independent check of witnesses, client positions and ID epochs](measurements/disaster-check.md)
 - [Undoing the executor's regressions](measurements/executor-regressions.md)
 - [Overload, and a failover with a backlog](measurements/failover.md)
+- [All figures that the manual had before release 0.4.0](measurements/figures-before-0.4.0.md)
 - [The first runs on 240 to 1,000 machines](measurements/first-large-runs.md)
 - [The cost of a function](measurements/function-cost.md)
 - [The hot leader's headroom on real servers](measurements/headroom-on-real-servers.md)

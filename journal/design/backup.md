@@ -53,7 +53,7 @@ it on.
 - A stored result can be 1 MiB, which is also the limit of an HTTP body. The restore's route has a higher one.
 
 ## Measurements
-One 32-core machine with one disk; 8 nodes of 2 cores, 3 replicas; `churn` with 64 hot clients. [docs/backup.md](../../docs/backup.md#speed)
+One 32-core machine with one disk; 8 nodes of 2 cores, 3 replicas; `churn` with 64 hot clients. [docs/backup.md](../measurements/figures-before-0.4.0.md#speed-of-backups)
 has the times on an idle cluster.
 
 The first version scanned 32 MiB/s per node and synced 2 MiB at a time. These runs of 15 s on 4 GB of history ran in this order.

@@ -220,7 +220,7 @@ Findings:
 2. **A leader that only its peers can reach keeps its shard.** A node was restarted with a certificate of another
    authority. It opened the connections to its peers itself, and took back its shard, whose calls then ended with
    `UNAVAILABLE` until the test ended 40 s later. `status` showed the node's TLS error, but described the shard as
-   "electing a leader". [guarantees.md](../../docs/guarantees.md#limits-of-availability) now states this limit.
+   "electing a leader". [guarantees.md](../../docs/reference/availability.md) now states this limit.
 
 ### 15fb77a
 

@@ -1,7 +1,7 @@
 # The first runs on 240 to 1,000 machines
 
 These runs preceded the current executor, streams, placement and links, and were led by hand. [scale-runs.md](scale-runs.md)
-has their analysis, and [performance-at-scale.md](../../docs/performance-at-scale.md) the current figures.
+has their analysis, and [Performance](../../docs/performance.md) the current figures.
 
 ## One-core machines
 
@@ -23,7 +23,7 @@ cores and coordinates. The only non-default setting is `connectAllPeers=1`.
 | Audit of `onsale` | passed | passed | **not possible** |
 | Audit of the background steps | passed three times | passed | **not possible** |
 
-None of these is a [valid run](../../docs/benchmarks.md#a-valid-run). A one-core leader pays 6,000 to 14,000 orders a second, so
+None of these is a [valid run](../../bench/README.md#a-valid-run). A one-core leader pays 6,000 to 14,000 orders a second, so
 it sheds requests until the event has sold out; it then answers 80,000 a second. The generators also fall behind by more
 than 10 ms at the higher rates, and that delay is part of every latency. The nodes were newly started, and not restarted
 after loading.

@@ -64,7 +64,7 @@ The leader built no backlog. It used 0.75 cores and 2,500 packets/s. The slow se
 1. Do T1, T2, T5, T10 and T11 hold on 300 servers with 400 GB, for three different hot leaders? Does the handover stay quiet there?
 2. Does `largest.json` now run on 1,000 machines? The simulator has no tunnel, no steal and no JIT, and the only real attempt collapsed.
 
-The [figures of the 300 servers](../../docs/performance-at-scale.md#one-event-on-300-servers) are in the manual. What lies behind them:
+The [figures of the 300 servers](../../docs/performance.md#one-event-on-300-servers) are in the manual. What lies behind them:
 
 - **Run A failed because of steal.** Its leader lost a whole core to the hypervisor just before the sale and for its first 4 s. One follower lost 0.45 cores.
   The other was fast, but had handed over while idle 105 s earlier, and so still reported its low speed. `fc2a64bc` corrects that, and has not met the case on real servers.

@@ -5,7 +5,7 @@ The current figures are in [performance.md](../../docs/performance.md).
 On one machine, one hot event takes 57,000 paid orders/s beside 200,000 background transactions/s. That is near its limit, and
 the paid p99 was 130 to 473 ms. At 36,800 paid orders/s, the median second has a p99 of 15 ms. The target is 50,000 at 10 ms,
 and **the latency targets and the throughput targets against other systems are missed**. No audit found a violation.
-[performance-at-scale.md](../../docs/performance-at-scale.md) covers 8 to 1,000 rented machines.
+[Performance](../../docs/performance.md) covers 8 to 1,000 rented machines.
 
 ## Method
 
@@ -19,7 +19,7 @@ and **the latency targets and the throughput targets against other systems are m
 - **Runs:** a cell lists all runs in order. A command starts a fresh cluster, but the runs on the shared machine used one
   for up to six workloads.
 
-[benchmarks.md](../../docs/benchmarks.md) defines the workloads, the measures and a valid run. In `churn`, decisions include refunds.
+[Benchmarks](../../bench/README.md) defines the workloads, the measures and a valid run. In `churn`, decisions include refunds.
 
 ## The hot event, against the baseline
 
@@ -167,7 +167,7 @@ shed calls sooner than the present one ([admission.md](../design/admission.md#re
 
 ## Other shapes of a crowd
 
-Three runs each on the shared machine, all valid. Each is a copy of the `churn` [workload file](../../docs/benchmarks.md#workload-files)
+Three runs each on the shared machine, all valid. Each is a copy of the `churn` [workload file](../../bench/README.md#workload-files)
 with the listed changes: `scripts/benchmark ./FILE --duration 6 --fans 500000`. The rates are medians. The target is a
 background p99 of at most 25 ms. That p99 is over all shards, so it understates the hot shard's.
 
@@ -223,7 +223,7 @@ target. A node then warms up for 19 to 26 s, during which it already replicates.
 
 Commit f672886 with default settings, 64 hot clients and four 4-core generators. Each run starts an empty cluster and steps
 through three fractions of the load for 10 s each. A cell has three runs on the same machines. Their audits passed, but none is a
-[valid run](../../docs/benchmarks.md#a-valid-run), because all shed requests. The target at full load is 50,000 paid orders in every
+[valid run](../../bench/README.md#a-valid-run), because all shed requests. The target at full load is 50,000 paid orders in every
 second, with paid and background p99 of at most 10 ms.
 
 The result depends on the machine that leads the hot event. The fast leader was chosen as the fastest of its eight

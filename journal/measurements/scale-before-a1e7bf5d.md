@@ -28,7 +28,7 @@ hot leaders, not chosen for their speed. Latencies are in ms.
 The *reference* is a C program with the same messages, syncs and load, but no database. It is not in this repository. It
 ran on the same machines and leader before and after each `churn`, and lost no call. Ratios are to the mean of its two p99s.
 
-These runs are of 8cfc67b, for 30 s each on a new cluster. All three are [valid](../../docs/benchmarks.md#a-valid-run): they shed
+These runs are of 8cfc67b, for 30 s each on a new cluster. All three are [valid](../../bench/README.md#a-valid-run): they shed
 nothing, and passed their audits.
 
 | `churn` | Target | A | B | C | Result |
@@ -103,7 +103,7 @@ shards. The leader was A, but C for PostgreSQL with 320 connections.
 
 ## The full scenario on 41 servers
 
-One run of [`full.json`](../../docs/scenarios.md) at deddf70 with default settings: 24 ordinary and 17 reserved two-core servers, 8 four-core
+One run of [`full.json`](../../bench/cluster/README.md) at deddf70 with default settings: 24 ordinary and 17 reserved two-core servers, 8 four-core
 generators, 320 hot clients, isolated events, 35 GB and 17,518 background calls/s. All three audits passed, and `onsale` and
 `churn` shed nothing. The reference ran for 30 s before and after both, beside the idle nodes. Latencies are in ms.
 
@@ -175,7 +175,7 @@ servers, after `init --shards 800 --set warmUpMs=0`.
 
 ## Commands
 
-[Scenarios](../../docs/scenarios.md) has the full command. The 41 servers ran `bench/cluster/full.json`. The runs on eight servers were
+[Scenarios](../../bench/cluster/README.md) has the full command. The 41 servers ran `bench/cluster/full.json`. The runs on eight servers were
 started step by step, with the options below; `bench/cluster/small.json` has the same load, but has not run on real machines.
 
 ```sh

@@ -114,7 +114,7 @@ is the next thing to remove.
 
 **Three rounds of d9bbdf1 on the AMD machine did not reproduce these rates.** `sales` passed at 480,000 twice, `sellout` at 1.44
 million once, and cross-shard `sales` failed at 304,000 in both finished rounds
-([every step](../../docs/performance.md#throughput-against-other-systems)). The third was interrupted in a step near 475,000, which
+([every step](figures-before-0.4.0.md#throughput-against-other-systems)). The third was interrupted in a step near 475,000, which
 implies that 380,000 had passed. 8cfc67b had passed 300,000 there in steps of 5 s, so a regression is not excluded.
 
 My mistake was to start searches of three steps near the Intel machine's limits: the repeated first step left only one lower rate.

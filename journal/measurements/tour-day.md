@@ -77,7 +77,7 @@ the 50 dates on four nodes, each of which led one shard and followed others. The
 **Questions.** The small runs had an eighth of the rates, so no shard had more than a fifth of the hottest date's load. Do the hottest shards, the shared
 relays and the divided audit carry the full tour? What does the loss of 100 servers cost? Does T7 hold?
 
-`16892bc8` ran `tour-day.json` on 210 ordinary and 90 reserved servers without stored history, with 40 generators. The [manual](../../docs/performance-at-scale.md#a-tour-on-300-servers) has the figures.
+`16892bc8` ran `tour-day.json` on 210 ordinary and 90 reserved servers without stored history, with 40 generators. The [manual](../../docs/performance.md#a-tour-on-300-servers) has the figures.
 
 - **The sale was overloaded from its first wave**, with 25,000 to 80,000 calls shed each second. The simulator had passed the same rates.
   The eight hot leaders averaged 1.23 busy cores, where these machines stall. The controller had warned about the hottest date, and the scenario forces the isolation.

@@ -46,7 +46,7 @@ describe("a local cluster", () => {
     assert.equal(
       await readFile(join(SOURCE_DIRECTORY, "ticketing.ts"), "utf8"),
       stdout,
-      `regenerate src/ticketing.ts as docs/typescript.md describes`,
+      `regenerate src/ticketing.ts as README.md describes`,
     );
   });
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster, whose nodes are scraped as the job "hotshard". See docs/monitoring.md.
+# Prometheus alert rules for one cluster, whose nodes are scraped as the job "hotshard". See docs/operate/monitor.md.
 groups:
   - name: hotshard
     rules:
@@ -59,7 +59,7 @@ groups:
         expr: max by (shard) (hotshard_queued_calls) > 10000
         for: 30s
         labels: { severity: warning }
-        annotations: { summary: "Calls queue up for shard {{ $labels.shard }}. See docs/overload.md." }
+        annotations: { summary: "Calls queue up for shard {{ $labels.shard }}. See docs/operate/overload.md." }
       - alert: HotshardScheduledCallsFailing
         expr: max by (shard) (hotshard_failing_scheduled_calls) > 0
         for: 1m

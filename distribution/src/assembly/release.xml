@@ -130,6 +130,8 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>*.md</include>
+        <include>*/*.md</include>
+        <include>clients/*/*.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
         <include>bench/cluster/**</include>

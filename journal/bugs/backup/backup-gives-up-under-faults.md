@@ -7,7 +7,7 @@ The backup fails with "10 copies of shardId=1 have failed", and the simulator re
 No data is lost, and the command reports the failure.
 
 ## Cause
-Ten restarts of a shard's copy are the [documented limit](../../../docs/backup.md). In this run, five copies ended because the source did not reply,
+Ten restarts of a shard's copy are the [documented limit](../../../docs/operate/backup.md). In this run, five copies ended because the source did not reply,
 and five because it had deleted the log entries. The simulated replicas retain only 8 KiB of log for a backup, and none on a full disk.
 Which of these two applied was not examined. The limit counted copies, however quickly they failed, so a short series of faults could use it up.
 

@@ -16,7 +16,7 @@ causes no outage. Beyond that, it takes the time that a majority's wall clocks h
 time, until all voters report.
 
 **A limit that breaks no promise.** With one replica down, correcting only one of two clocks that were ahead looks like a clock that falls behind.
-The time stays ahead until the other is corrected too. The [guarantees](../../../docs/guarantees.md#clocks) require that: the time decreases only
+The time stays ahead until the other is corrected too. The [guarantees](../../../docs/reference/clocks.md) require that: the time decreases only
 if all running replicas' clocks are behind it. Otherwise one slow clock and one crash, which give the same readings, would set it back.
 
 **Tests.** `WrongClockAndCrashTest.ignoresOneClockAfterConfirmedTimeWasAhead` and `correctsTimeOnlyAfterBothRunningClocksAreCorrected`.

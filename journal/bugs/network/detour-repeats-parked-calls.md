@@ -14,7 +14,7 @@ With 192 HTTP callers that read and write overlapping ranges of 4 MB through loa
 after (one run each; the second build had other fixes too). With 512 callers on one partition, the median was 5.2 s and the slowest 18.6 s.
 
 **By design.** An attempt that is unanswered for 3 s is still repeated within the retry budget, and a repeated read borrows again. That is
-the [documented retry](../../../docs/clients.md#retries): a probe's answer does not tell a parked call from a lost one (`RetryTest.repeatsAttemptThatLeaderLost`).
+the [documented retry](../../../client/README.md#retries): a probe's answer does not tell a parked call from a lost one (`RetryTest.repeatsAttemptThatLeaderLost`).
 
 **Cost.** If the link is cut while all calls are parked, the detour starts up to 300 ms later.
 

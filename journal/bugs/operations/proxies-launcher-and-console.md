@@ -11,4 +11,4 @@ Independent testing by a model found these.
 | HAProxy's probe got 405, `/metrics` was uncompressed, and `"requestId": null` refused a batch | Not implemented | Implemented | `HttpCompatibilityTest` |
 | The Java client ignored `adminToken` for bulk functions | A connection has one token | Bulk calls get their own connections, as exports do | `AccessTest` |
 | "Failed call" named no error, and a history load printed it each second | It was logged before the error was known. A bulk function divides its work by `TOO_LARGE`. | It is logged with the error, except for that one | `operations.test.ts` |
-| The console hid the directory's shard, cleared selections, and showed a state only by color | It replaced all elements at each update, and read only the data shards | See [the manual](../../../docs/console.md) | `console.test.ts` |
+| The console hid the directory's shard, cleared selections, and showed a state only by color | It replaced all elements at each update, and read only the data shards | See [the manual](../../../docs/operate/monitor.md#the-console) | `console.test.ts` |

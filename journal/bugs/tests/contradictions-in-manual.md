@@ -8,11 +8,11 @@
 
 | What was wrong | What holds |
 |---|---|
-| Every retry was said to get the original result | It does [while that is retained](../../../docs/guarantees.md#limits-of-request-ids). An ID is scoped to its home partition. |
-| Due calls were said to run at once after a restore | They run as a [paced](../../../docs/operations.md#refusals) backlog. |
-| The fault model tolerated any redeployed `first-start` marker | Empty disks with markers on all of a shard's nodes can start [a second history](../../../docs/guarantees.md#two-histories). |
+| Every retry was said to get the original result | It does [while that is retained](../../../docs/develop/retries.md#limits-of-request-ids). An ID is scoped to its home partition. |
+| Due calls were said to run at once after a restore | They run as a [paced](../../../docs/reference/errors.md#causes-of-refusals) backlog. |
+| The fault model tolerated any redeployed `first-start` marker | Empty disks with markers on all of a shard's nodes can start [a second history](../../../docs/reference/data-loss.md#two-histories). |
 | Only a lost disk plus a restart was said to need an operator | So do faults outside the fault model, a lasting quarantine and exit code 78. |
-| Safety and scheduled calls were said not to depend on clocks | That holds for safety within the fault model. Scheduled calls follow the [shard's time](../../../docs/guarantees.md#clocks). |
+| Safety and scheduled calls were said not to depend on clocks | That holds for safety within the fault model. Scheduled calls follow the [shard's time](../../../docs/reference/clocks.md). |
 | "Contention never aborts" omitted the refusals | A call waits within its timeout and the queues' limits, and can then get `OVERLOADED`. |
 | The changelog said that a shard does not count its clients' refusals | `refused_calls_total` includes them. |
 | The access rules omitted the console's data and the routes without a token | The application token shows nodes, shards and hot partitions. Probes and metrics need no token. |

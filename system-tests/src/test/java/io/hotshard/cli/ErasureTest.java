@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Searches the nodes' files for a deleted value, to check the bounds in docs/import.md. */
+/** Searches the nodes' files for a deleted value, to check the bounds in docs/operate/import.md. */
 final class ErasureTest {
     private static final String SOURCE = """
             import io.hotshard.api.*;

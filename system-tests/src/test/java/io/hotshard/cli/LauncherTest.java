@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs bin/hotshard in the layout of a release, on the classes of this test. */
 final class LauncherTest {
-    /** As "Sizing" in docs/operations.md states. FreedRowMemoryTest checks the effect. */
+    /** As docs/operate/sizing.md states. FreedRowMemoryTest checks the effect. */
     private static final long TRIM_INTERVAL_MS = 5_000;
 
     @TempDir

@@ -60,7 +60,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks the table of docs/operations.md, "Security": the credential that each frame and each route needs. */
+/** Checks the scopes of docs/operate/security.md: the credential that each frame and each route needs. */
 final class AccessTest {
     private static final Set<FrameType> CLIENT_FRAME_TYPES = EnumSet.of(
             FrameType.CALLS, FrameType.RELAY, FrameType.DIRECTORY_REQUEST, FrameType.EXPORT, FrameType.CHANGES);

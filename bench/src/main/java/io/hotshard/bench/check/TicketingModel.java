@@ -48,7 +48,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequential specification of the calls of {@link TicketingGroup}, from docs/ticketing.md. It shares no logic with
+ * The sequential specification of the calls of {@link TicketingGroup}, from docs/reference/ticketing.md. It shares no logic with
  * the application. It trusts no clock, so a hold with a short timeout may expire at any position in the serial order.
  */
 final class TicketingModel {

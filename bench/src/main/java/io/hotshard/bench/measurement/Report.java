@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON report of a run. docs/benchmarks.md describes each key. */
+/** The JSON report of a run. bench/README.md describes each key. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Report(
         int version,

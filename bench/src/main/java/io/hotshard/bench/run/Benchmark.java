@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Benchmark {
     static final ClientOptions BULK_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
     private static final long START_DELAY_MS = 300;
-    /** As operations.md advises, clients connect some seconds before a sale. Hundreds of handshakes occupy a server. */
+    /** As the manual advises, clients connect some seconds before a sale. Hundreds of handshakes occupy a server. */
     private static final long REMOTE_START_DELAY_MS = 3_000;
     /** The coordinator sends the start time to one generator after another. */
     private static final long START_DELAY_PER_GENERATOR_MS = 20;

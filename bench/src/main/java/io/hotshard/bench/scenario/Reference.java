@@ -19,7 +19,7 @@ import java.util.Map;
 
 /**
  * An external program that sends a run's load between the same machines without a database. Its latency shows what the
- * machines allow at that time. docs/benchmarks.md has its variables and its output.
+ * machines allow at that time. bench/cluster/README.md has its variables and its output.
  */
 final class Reference {
     enum Order {

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A scenario file: the runs that one cluster executes in order. docs/benchmarks.md describes each key.
+ * A scenario file: the runs that one cluster executes in order. bench/cluster/README.md describes each key.
  *
  * @param shardCount the initial shard count for which the history size and the background rate are given
  * @param generatorThreadCount the threads of each generator, or 0 to derive them from the rate

@@ -6,7 +6,7 @@ import io.hotshard.api.Table;
 import io.hotshard.ticketing.TicketingApplication;
 import java.util.List;
 
-/** A validated workload file with its defaults filled in. docs/benchmarks.md describes each key. */
+/** A validated workload file with its defaults filled in. bench/README.md describes each key. */
 public record Workload(
         int version,
         String name,

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Bounds the resident row memory of a node's three replicas by their encoded rows, as "Sizing" in docs/operations.md does. */
+/** Bounds the resident row memory of a node's three replicas by their encoded rows, as docs/operate/sizing.md does. */
 final class RowMemorySizingTest {
     private static final long ENCODED_BYTES_PER_REPLICA = 48L << 20;
     private static final double MAX_ROW_OVERHEAD_FACTOR = 1.2;

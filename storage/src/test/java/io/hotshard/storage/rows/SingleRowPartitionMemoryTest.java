@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Checks the memory bound of docs/operations.md: 1.2 times the encoded rows, and about 50 bytes per partition. */
+/** Checks the memory bound of docs/operate/sizing.md: 1.2 times the encoded rows, and about 50 bytes per partition. */
 final class SingleRowPartitionMemoryTest {
     private static final int PARTITION_COUNT = 200_000;
     private static final double MAX_ROW_OVERHEAD_FACTOR = 1.2;

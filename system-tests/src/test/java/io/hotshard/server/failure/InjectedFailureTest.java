@@ -107,7 +107,7 @@ final class InjectedFailureTest {
         auditBalances();
     }
 
-    /** A search for further entry points, which docs/testing.md describes. */
+    /** A search for further entry points, which testkit/COVERAGE.md describes. */
     @Test
     @EnabledIfSystemProperty(named = "failure.count", matches = "[0-9]+")
     void losesNothingAfterFailuresAtRandomPoints() throws Exception {
