@@ -272,6 +272,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`restartSafe` missed a cut between two followers](bugs/network/cut-between-followers.md)
 - [A follower that was cut from its leader stayed behind](bugs/network/cut-follower-stays-behind.md)
 - [Behind a TCP proxy, a dead connection between nodes was never replaced](bugs/network/dead-connection-behind-proxy.md)
+- [Deferred acknowledgements counted as response times](bugs/network/deferred-acknowledgements-inflate-timeouts.md)
 - [The Java client's detour took 1.3 s on any real link](bugs/network/detour-after-partial-frame.md)
 - [A client repeated waiting calls through a follower although the leader answered](bugs/network/detour-repeats-parked-calls.md)
 - [The Java client's detours wasted a very slow link](bugs/network/detour-wastes-slow-link.md)
@@ -348,6 +349,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Replication
 
+- [An arbiter that had opened on a full disk refused its checkpoint for ever](bugs/replication/arbiter-refuses-checkpoint.md)
 - [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
 - [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)

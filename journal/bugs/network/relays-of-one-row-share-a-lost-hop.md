@@ -43,9 +43,7 @@ The three slowest completed calls (1,153, 1,128 and 557 ms) all ran on the new l
 of the first two agree. The first frame to a wallet shard and its probes went from relays in row 0 to the lost nodes 1 and 2. The next probe followed
 **1.0 s later**, and was answered within 5 ms. That interval equals `LinkTimeouts.MAX_URGENT_TIMEOUT_NS`, and other leaders probed after 30 to 170 ms.
 
-An untested explanation: a new leader contacts all 960 shards, and their late or deferred acknowledgements count as response times.
-A mean of 167 ms gives the maximum timeout. The next step is to print that leader's samples in `RetransmissionTimer.recordResponse`.
-A loss after two seconds of load reaches this state in about eight minutes.
+[Deferred acknowledgements had inflated the timeout](deferred-acknowledgements-inflate-timeouts.md).
 
 **Simulation speed.** A profile of the first loaded second on 1,000 nodes had no method above 6% of self time. On 200 nodes, the parallel
 collector with huge pages and compact headers took 74 s against 86 s, with identical reports. That was one pair on a shared machine, so the defaults are unchanged.

@@ -146,7 +146,10 @@ public final class ShardReplica implements AutoCloseable {
                         environment.clock(),
                         environment.random()));
         this.replica = engine.getReplica();
-        replica.setTransferAdmission(disk);
+        if (arbiterFiles == null) {
+            // An arbiter does not poll its DiskMonitor. Its checkpoint is smaller than the entries that it replaces.
+            replica.setTransferAdmission(disk);
+        }
         this.checkpoints = new CheckpointScheduler(
                 replica,
                 log,

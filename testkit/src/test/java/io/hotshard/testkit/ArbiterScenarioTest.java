@@ -19,13 +19,16 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SourceCost;
+import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.PaddedListApplication.Padding;
+import io.hotshard.testkit.listappend.ListAppendApplication;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +100,45 @@ final class ArbiterScenarioTest {
         waitUntilServing();
         restartNodes(LOST_NODE_IDS);
         assertServesAllRows();
+    }
+
+    @Test
+    void resumesWithAnArbiterThatOpenedOnAFullDiskAndNeedsACheckpoint() {
+        SimulatedNode node = test.getNode(getReplicas().arbiterNodeIds().getFirst());
+        node.crashProcess(true);
+        LongStream.iterate(0, id -> id + 1)
+                .filter(id -> test.getState()
+                                .getOwner(ListAppendApplication.GROUP.hashPartition(id))
+                                .shardId()
+                        == 0)
+                .limit(100)
+                .forEach(id -> writeRow(new Padding(id, "x".repeat(20_000))));
+        listSurvivorNodeIds().forEach(nodeId -> test.getNode(nodeId).crashProcess(true));
+        MemoryFileSystem files = node.getHost(0).getFiles();
+        // The first two openings free the prewritten space of segments.
+        for (int startCount = 0; startCount < 3; startCount++) {
+            files.setCapacityBytes(files.getUsedBytes() + 190);
+            restartNodes(List.of(node.getNodeId()));
+            test.events.runFor(1_000);
+        }
+        files.setCapacityBytes(Long.MAX_VALUE);
+        restartNodes(listSurvivorNodeIds());
+
+        waitUntilServing();
+    }
+
+    @Test
+    void replacesAnArbiterWhoseDiskStaysFull() {
+        int nodeId = getReplicas().arbiterNodeIds().getFirst();
+        test.getNode(nodeId).getHost(0).getFiles().setCapacityBytes(0);
+        restartNodes(List.of(nodeId));
+        test.waitForState(
+                _ -> getReplicas().isStable()
+                        && getReplicas().arbiterNodeIds().stream().anyMatch(otherId -> otherId != nodeId),
+                15_000);
+
+        restartNodes(listSurvivorNodeIds().subList(0, 1));
+        waitUntilServing();
     }
 
     @Test
@@ -234,13 +276,16 @@ final class ArbiterScenarioTest {
 
     private void writeRows() {
         for (int count = 0; count < ROWS_PER_STEP; count++) {
-            Padding row = new Padding(writtenRows.size(), "text");
-            assertNull(test.cluster
-                    .getRequests()
-                    .executeRequest(PaddedListApplication.PUT_PADDING, row)
-                    .error());
-            writtenRows.add(row);
+            writeRow(new Padding(writtenRows.size(), "text"));
         }
+    }
+
+    private void writeRow(Padding row) {
+        assertNull(test.cluster
+                .getRequests()
+                .executeRequest(PaddedListApplication.PUT_PADDING, row)
+                .error());
+        writtenRows.add(row);
     }
 
     private void assertServesAllRows() {

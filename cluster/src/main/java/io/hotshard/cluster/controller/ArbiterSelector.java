@@ -79,6 +79,7 @@ final class ArbiterSelector {
     private Comparator<NodeRecord> orderByPreference(List<NodeRecord> voters) {
         return Comparator.<NodeRecord, Boolean>comparing(node -> suspectedNodeIds.contains(node.nodeId()))
                 .thenComparing(node -> suspectedCountsByZone.getOrDefault(node.zone(), 0) > 1)
+                .thenComparing(node -> view.getReport(node.nodeId()).usableDiskBytes() == 0)
                 .thenComparingLong(node -> voters.stream()
                         .filter(voter -> voter.zone().equals(node.zone()))
                         .count())

@@ -7,7 +7,7 @@ final class RetransmissionTimer {
 
     private final LinkTimeouts timeouts;
 
-    /** The most urgent wait since the timer started, or NONE while it is stopped. */
+    /** The wait at the last check, or NONE while the timer is stopped. */
     private LinkWait wait = LinkWait.NONE;
 
     private long startNs;
@@ -21,7 +21,10 @@ final class RetransmissionTimer {
         wait = LinkWait.NONE;
     }
 
-    /** Stops the timer. The response time counts from the last probe, so that an outage does not count as slowness. */
+    /**
+     * Stops the timer. The response time counts from the last probe, so that an outage does not count as slowness. Only an
+     * urgent wait gives a sample, because the other shard defers its other responses.
+     */
     void recordResponse(long nowNs) {
         if (wait == LinkWait.URGENT) {
             timeouts.recordResponseTime(nowNs - lastExpiryNs, nowNs);
@@ -37,10 +40,10 @@ final class RetransmissionTimer {
     /** Restarts the timer if currentWait raises its urgency. Returns true once for each timeout that passes. */
     boolean checkExpiry(LinkWait currentWait, long nowNs) {
         if (currentWait == LinkWait.NONE || currentWait.compareTo(wait) > 0) {
-            wait = currentWait;
             startNs = nowNs;
             lastExpiryNs = nowNs;
         }
+        wait = currentWait;
         long backoffNs =
                 Math.min((lastExpiryNs - startNs) / BACKOFF_DIVISOR, timeouts.getTimeoutNs(LinkWait.BACKGROUND));
         if (nowNs - lastExpiryNs < Math.max(timeouts.getTimeoutNs(currentWait), backoffNs)) {
