@@ -1,5 +1,6 @@
 package io.hotshard.cli;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.ReleaseName;
@@ -49,6 +50,7 @@ public final class Main {
             FunctionControlCommand.class,
             TokenCommand.class,
             SettingsCommand.class,
+            UpgradeCommand.class,
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
@@ -138,7 +140,7 @@ public final class Main {
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"Hotshard " + ReleaseName.CURRENT};
+            return new String[] {"Hotshard " + ReleaseName.CURRENT + " (" + ClusterVersions.SUPPORTED.formatRange() + ")"};
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.cli;
 
+import io.hotshard.server.node.IncompatibleReleaseException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.Server;
 import io.hotshard.server.config.NodeDirectory;
@@ -58,6 +59,7 @@ final class ServerCommand extends BaseCommand {
 
     private static boolean isPermanentFailure(Throwable failure) {
         return failure instanceof UnsupportedFormatException
+                || failure instanceof IncompatibleReleaseException
                 || (failure.getCause() != null && isPermanentFailure(failure.getCause()));
     }
 }

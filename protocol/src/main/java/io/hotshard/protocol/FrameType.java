@@ -29,5 +29,7 @@ public enum FrameType {
     /** Tests an idle connection between two nodes. No body. */
     KEEP_ALIVE,
     /** A node has received bytes on this connection, and has nothing else to send. No body. */
-    ACKNOWLEDGEMENT
+    ACKNOWLEDGEMENT,
+    /** Between two nodes, before the first frame of a newly active version. The body is {@link ClusterVersions}. */
+    CLUSTER_VERSION
 }

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
  * little-endian 32-bit integer. In memory, a frame is a byte array without that length, immutable once sent.
  */
 public final class Frames {
+    /** The first field of a HELLO since release 0.4.0. Later changes raise the {@link ClusterVersions} instead. */
     public static final int PROTOCOL_VERSION = 4;
+
     public static final int HEADER_BYTES = 5;
     /** The shardId of a frame that addresses the node. */
     public static final int NO_SHARD = -1;

@@ -5,15 +5,21 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 
 /**
- * The first frame of a connection, and a node's answer to that of a peer.
+ * The first frame of a connection, and a node's answer to that of a peer. All later releases must decode it, and can
+ * only append fields, which earlier ones ignore.
  *
  * @param target the node that the sender intends to reach; any other node refuses the connection
  * @param nodeId the sender, or {@link Frames#NO_NODE} for a client
  * @param processId a random number that the sending node drew at its start
  * @param probe whether the sender only asks for the receiver's processId, and then closes the connection
  */
-public record Hello(NodeIdentity target, int nodeId, long processId, boolean probe, String token) {
+public record Hello(NodeIdentity target, int nodeId, long processId, boolean probe, String token, ClusterVersions versions) {
     public static final long NO_PROCESS = 0;
+
+    /** For a sender that does not know the cluster's version. */
+    public Hello(NodeIdentity target, int nodeId, long processId, boolean probe, String token) {
+        this(target, nodeId, processId, probe, token, ClusterVersions.SUPPORTED);
+    }
 
     public static Hello createForClient(NodeIdentity target, String token) {
         return new Hello(target, Frames.NO_NODE, NO_PROCESS, false, token);
@@ -28,6 +34,7 @@ public record Hello(NodeIdentity target, int nodeId, long processId, boolean pro
         writer.writeLong(processId);
         writer.writeBoolean(probe);
         writer.writeString(token);
+        versions.encode(writer);
         return writer.toByteArray();
     }
 
@@ -36,14 +43,14 @@ public record Hello(NodeIdentity target, int nodeId, long processId, boolean pro
         int version = reader.readInt();
         if (version != Frames.PROTOCOL_VERSION) {
             throw new MalformedDataException("protocol version=" + version + " is not the supported version="
-                    + Frames.PROTOCOL_VERSION + "; use the same release for all nodes and Java clients");
+                    + Frames.PROTOCOL_VERSION + "; use release 0.4.0 or later for all nodes and Java clients");
         }
         return new Hello(
                 NodeIdentity.decode(reader),
                 reader.readInt(),
                 reader.readLong(),
                 reader.readBoolean(),
-                reader.readString());
+                reader.readString(), ClusterVersions.decode(reader));
     }
 
     @Override

@@ -1,14 +1,11 @@
 package io.hotshard.server;
 
-import io.hotshard.protocol.Frames;
-import io.hotshard.server.node.DataDirectory;
 import java.util.Objects;
 
-/** Names this build. Two builds with one version can be incompatible, so the name includes their formats. */
+/** The version of this release, such as 0.4.0. */
 public final class ReleaseName {
     public static final String CURRENT =
-            Objects.requireNonNullElse(ReleaseName.class.getPackage().getImplementationVersion(), "unpackaged")
-                    + "+protocol" + Frames.PROTOCOL_VERSION + ".layout" + DataDirectory.LAYOUT_VERSION;
+            Objects.requireNonNullElse(ReleaseName.class.getPackage().getImplementationVersion(), "unpackaged");
 
     private ReleaseName() {}
 }

@@ -1,5 +1,6 @@
 package io.hotshard.server;
 
+import io.hotshard.server.node.StartupVersionCheck;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.access.PeerTokenFetcher;
@@ -91,8 +92,9 @@ public final class Server implements AutoCloseable {
         ApplicationCode initialApplication = loadApplication(directory, config);
         boolean isFirstStart = DataDirectory.isFirstStart(directory.getFirstStartMarker());
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
-        DataDirectory data = DataDirectory.openDirectory(
-                directory.path().resolve(config.dataDirectory()), config, directory.getFirstStartMarker());
+        Path dataPath = directory.path().resolve(config.dataDirectory());
+        StartupVersionCheck.checkRelease(dataPath, config, tls);
+        DataDirectory data = DataDirectory.openDirectory(dataPath, config, directory.getFirstStartMarker());
         ClusterFile cluster = config.createClusterFile(tls == null ? null : tls.getCaCertificate());
         Server server = null;
         try {
@@ -116,10 +118,10 @@ public final class Server implements AutoCloseable {
             throw e;
         }
         LOGGER.info(
-                "nodeId={} listens on {} and {}",
+                "nodeId={} listens on {} and {}, with release {}",
                 config.nodeId(),
                 config.getAddress().formatAddress(),
-                config.getAddress().formatHttpUrl(tls != null));
+                config.getAddress().formatHttpUrl(tls != null), ReleaseName.CURRENT);
         warnOfLoweredLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
         return server;
     }

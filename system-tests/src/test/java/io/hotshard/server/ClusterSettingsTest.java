@@ -117,7 +117,7 @@ final class ClusterSettingsTest {
         cluster.startAllNodes();
         String status = runCommand(0, "status");
         assertTrue(status.contains("resultRetentionMs: 86400000 on nodes [0, 1]; 600000 on nodes [2]"), status);
-        assertTrue(status.contains("+protocol" + Frames.PROTOCOL_VERSION), status);
+        assertTrue(status.contains(ReleaseName.CURRENT + "  "), status);
 
         runCommand(0, "settings", "set", "resultRetentionMs=7200000");
         cluster.close();

@@ -43,11 +43,12 @@ final class UnresponsivePeerTest {
         }
     }
 
-    /** Reads the HELLO of node 0, and skips the connections of its HTTP front end. */
+    /** Reads the HELLO of node 0, and skips its probes and the connections of its HTTP front end. */
     private static Socket acceptPeer(ServerSocket listener) throws IOException {
         while (true) {
             Socket connection = listener.accept();
-            if (Hello.decodeFrame(new FrameSocket(connection).receiveFrame()).nodeId() == 0) {
+            Hello hello = Hello.decodeFrame(new FrameSocket(connection).receiveFrame());
+            if (hello.nodeId() == 0 && !hello.probe()) {
                 return connection;
             }
             connection.close();

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
@@ -143,6 +144,11 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
     @Override
     public int getCpuSpeed() {
         return node.getCpu().getMeasuredSpeed();
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return FinalizedVersion.readVersion(runtime.getState());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.hotshard.bench.check;
 
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 import io.hotshard.bench.check.Caller.Transport;
 import io.hotshard.cli.ClusterFileOption;
 import io.hotshard.cli.Subcommand;
@@ -102,6 +104,11 @@ public final class CheckCommand implements Subcommand {
                             description = "The time in which faults are allowed.")
                     int durationSeconds,
             @Option(
+                            names = "--stop-file",
+                            paramLabel = "FILE",
+                            description = "Ends the load before its duration, once this file exists.")
+                    @Nullable Path stopFile,
+            @Option(
                             names = "--concurrency",
                             paramLabel = "N",
                             defaultValue = "4",
@@ -141,7 +148,8 @@ public final class CheckCommand implements Subcommand {
                     recorder,
                     createSources(workloads, concurrency, listWorkerCount),
                     Duration.ofSeconds(recoveryTimeoutSeconds));
-            run.runLoad(startTimer(durationSeconds));
+            BooleanSupplier hasExpired = startTimer(durationSeconds);
+            run.runLoad(() -> hasExpired.getAsBoolean() || (stopFile != null && Files.exists(stopFile)));
             printProgress("the load has ended; every request must now get a result");
             livenessViolations = run.runRecovery();
         }

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.tree.ControlMessage.CompressedUpdate;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardEnvironment;
@@ -149,13 +150,8 @@ public final class NodeAgent {
                 }
                 sendUpdateIfBehind(senderNodeId, report.version());
             }
-            case Update update -> {
-                if (!tryApplyUpdate(senderNodeId, update)) {
-                    environment
-                            .network()
-                            .sendFrame(senderNodeId, new UpdateRequest(ClusterState.INITIAL_VERSION).encodeFrame());
-                }
-            }
+            case Update update -> handleUpdate(senderNodeId, update);
+            case CompressedUpdate update -> handleUpdate(senderNodeId, update.decodeUpdate());
             case UpdateRequest request -> {
                 sendUpdateIfBehind(senderNodeId, request.version());
                 if (request.version() > state.getVersion()) {
@@ -304,6 +300,12 @@ public final class NodeAgent {
         }
     }
 
+    private void handleUpdate(int senderNodeId, Update update) {
+        if (!tryApplyUpdate(senderNodeId, update)) {
+            environment.network().sendFrame(senderNodeId, new UpdateRequest(ClusterState.INITIAL_VERSION).encodeFrame());
+        }
+    }
+
     /** Returns false if the sender's state does not descend from this node's, which then needs all of that state. */
     private boolean tryApplyUpdate(int senderNodeId, Update update) {
         StateDelta delta = update.delta();
@@ -385,7 +387,7 @@ public final class NodeAgent {
             environment
                     .network()
                     .sendFrame(
-                            peerNodeId, Update.createUpdate(state, peerVersion).encodeFrame());
+                            peerNodeId, Update.createUpdate(state, peerVersion).encodeFrame(host.getClusterVersion()));
         }
     }
 

@@ -80,7 +80,7 @@ final class NodeFiles {
 
     void writeState(ClusterState state) throws IOException {
         replaceFile(
-                STATE_FILE_NAME, state.createDelta(ClusterState.INITIAL_VERSION).encodeBytes());
+                STATE_FILE_NAME, state.createDelta(ClusterState.INITIAL_VERSION).encodeBytes(host.getClusterVersion()));
     }
 
     /** Returns none if the file is absent or damaged. */

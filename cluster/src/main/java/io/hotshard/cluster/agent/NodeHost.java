@@ -30,6 +30,9 @@ public interface NodeHost {
     /** Announces each setting at the start and when it changes. onApplied can run later, on any thread. */
     void applySetting(SettingRecord setting, Runnable onApplied);
 
+    /** Returns the cluster version whose formats this node writes. It never decreases. Any thread. */
+    int getClusterVersion();
+
     /** Returns the utilization of the node's processors since the previous call. */
     int measureBusyPercent();
 

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.controller;
 
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.ClusterState;
@@ -254,6 +255,9 @@ final class Commands {
                 && Deployment.findInState(plan.getState()) != null;
         if (changesDeployment && view.isRecovering()) {
             throw createRecoveryRefusal(view, plan);
+        }
+        if (command.name().equals(FinalizedVersion.SETTING_NAME)) {
+            FinalizedVersion.validateChange(plan.getState(), command.value());
         }
         plan.putSetting(command.name(), command.value());
     }

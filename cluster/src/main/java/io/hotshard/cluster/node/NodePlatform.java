@@ -40,6 +40,9 @@ public interface NodePlatform {
     /** See {@link NodeHost#applyState}. */
     void applyState(ClusterState state);
 
+    /** See {@link NodeHost#getClusterVersion}. */
+    int getClusterVersion();
+
     /** See {@link NodeHost#measureBusyPercent}. */
     int measureBusyPercent();
 

@@ -286,6 +286,11 @@ public final class NodeRuntime implements NodeHost {
     }
 
     @Override
+    public int getClusterVersion() {
+        return platform.getClusterVersion();
+    }
+
+    @Override
     public int measureBusyPercent() {
         return platform.measureBusyPercent();
     }

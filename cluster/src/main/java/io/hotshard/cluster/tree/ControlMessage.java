@@ -1,5 +1,6 @@
 package io.hotshard.cluster.tree;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.cluster.directory.ClusterState;
@@ -27,7 +28,8 @@ public sealed interface ControlMessage {
             RemovalConfirmation.class,
             HotPartitions.class,
             PositionReport.class,
-            PositionReply.class));
+            PositionReply.class,
+            CompressedUpdate.class));
 
     /** Parent to child. The parent has the child's reports through sequence of the child's process incarnation. */
     record Poll(boolean fromRoot, long version, long incarnation, long sequence) implements ControlMessage {}
@@ -41,6 +43,19 @@ public sealed interface ControlMessage {
     record Update(StateDelta delta, int stateChecksum) implements ControlMessage {
         public static Update createUpdate(ClusterState state, long knownVersion) {
             return new Update(state.createDelta(knownVersion), state.computeChecksum());
+        }
+
+        public byte[] encodeFrame(int clusterVersion) {
+            return clusterVersion == ClusterVersions.V1 || delta.baseVersion() != ClusterState.INITIAL_VERSION
+                    ? encodeFrame()
+                    : new CompressedUpdate(delta.encodeBytes(clusterVersion), stateChecksum).encodeFrame();
+        }
+    }
+
+    /** An Update with the complete state, from cluster version 2 on. See {@link StateDelta#encodeBytes(int)}. */
+    record CompressedUpdate(byte[] delta, int stateChecksum) implements ControlMessage {
+        public Update decodeUpdate() {
+            return new Update(StateDelta.decodeBytes(delta), stateChecksum);
         }
     }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.Placement;
@@ -214,8 +215,13 @@ final class ControlFuzzTest {
             return new RetransmissionRates();
         }
 
-        @Override
-        public int measureBusyPercent() {
+    @Override
+    public int getClusterVersion() {
+        return ClusterVersions.SUPPORTED.latest();
+    }
+
+    @Override
+    public int measureBusyPercent() {
             return 0;
         }
     }

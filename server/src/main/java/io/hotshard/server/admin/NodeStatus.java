@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure
  * @param quarantines describes each function that the node refuses to run
  * @param lastHotPartitions what the leaders of shards last told this node
- * @param release null from a release that does not report it, as is settings
+ * @param release null from a release that does not report it, as are clusterVersions and settings
  * @param settings the values that node.json or the cluster gives, by key
  */
 public record NodeStatus(
@@ -37,6 +38,7 @@ public record NodeStatus(
         List<HotPartitions> lastHotPartitions,
         Map<ErrorCode, Long> httpErrorCounts,
         @Nullable String release,
+        @Nullable ClusterVersions clusterVersions,
         @Nullable Map<String, Long> settings) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}

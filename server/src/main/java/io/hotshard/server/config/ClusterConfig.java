@@ -1,5 +1,6 @@
 package io.hotshard.server.config;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.ReplicaLayout;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * reservedNodeCount nodes are reserved.
  *
  * @param replicaLayout null in a cluster that the first release created, whose replicas are on consecutive nodes
+ * @param initialVersion the cluster version at the creation; null if a release before 0.4.0 created the cluster
  */
 public record ClusterConfig(
         UUID id,
@@ -29,7 +31,8 @@ public record ClusterConfig(
         Transport transport,
         List<NodeAddress> nodes,
         int reservedNodeCount,
-        @Nullable ReplicaLayout replicaLayout) {
+        @Nullable ReplicaLayout replicaLayout,
+        @Nullable Integer initialVersion) {
     private static final int MAX_SHARD_COUNT = 65_536;
     private static final int DEFAULT_REPLICA_COUNT = 3;
 
@@ -62,6 +65,9 @@ public record ClusterConfig(
                     + " shardOffsets, and distinct offsets from 0 to " + (nodes.size() - reservedNodeCount - 1)
                     + " in each list; restore replicaLayout from another node");
         }
+        if (initialVersion != null && initialVersion < ClusterVersions.V1) {
+            throw new ConfigurationException("initialVersion=" + initialVersion + " must be at least " + ClusterVersions.V1);
+        }
         requireDistinctPorts(nodes);
         nodes = List.copyOf(nodes);
     }
@@ -77,14 +83,14 @@ public record ClusterConfig(
                         transport,
                         nodes,
                         0,
-                        null)
+                        null, ClusterVersions.SUPPORTED.latest())
                 .withScatteredReplicas();
     }
 
     private ClusterConfig withScatteredReplicas() {
         ReplicaLayout layout = ReplicaLayout.createScattered(createNodeRecords(), replicaCount);
         return new ClusterConfig(
-                id, creationTimeMs, shardCount, replicaCount, transport, nodes, reservedNodeCount, layout);
+                id, creationTimeMs, shardCount, replicaCount, transport, nodes, reservedNodeCount, layout, initialVersion);
     }
 
     public ClusterConfig withReservedNodes(List<NodeAddress> reservedNodes) {
@@ -96,7 +102,7 @@ public record ClusterConfig(
                 transport,
                 Stream.concat(nodes.stream(), reservedNodes.stream()).toList(),
                 reservedNodeCount + reservedNodes.size(),
-                replicaLayout);
+                replicaLayout, initialVersion);
     }
 
     /**

@@ -116,7 +116,7 @@ public final class ConfigFiles {
         if (type.isEnum()) {
             return "one of " + Arrays.toString(type.getEnumConstants());
         }
-        if (type == int.class || type == long.class || type == Long.class) {
+        if (type == int.class || type == long.class || type == Integer.class || type == Long.class) {
             return "an integer";
         }
         if (type.isRecord() || Map.class.isAssignableFrom(type)) {

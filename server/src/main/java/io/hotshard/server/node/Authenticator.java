@@ -1,5 +1,7 @@
 package io.hotshard.server.node;
 
+import io.hotshard.server.ReleaseName;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -99,7 +101,7 @@ final class Authenticator {
             if (!identity.matchesTarget(hello.target())) {
                 connection.closeWithError(ErrorCode.UNAVAILABLE, identity.describeMismatch(hello.target()));
             } else if (hello.nodeId() == Frames.NO_NODE) {
-                admitClient(hello.token());
+                admitClient(hello);
             } else {
                 admitPeer(hello);
             }
@@ -112,11 +114,20 @@ final class Authenticator {
             clientLimit.removePendingChannel(connection.getChannel());
         }
 
-        private void admitClient(String secret) {
+        private void admitClient(Hello hello) {
+            ClusterVersions versions = peers.getProcess().getVersions();
+            if (!versions.isCompatibleWithClient(hello.versions())) {
+                connection.closeWithError(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the client supports " + hello.versions().formatRange() + ", but the node's release "
+                                + ReleaseName.CURRENT + " supports " + versions.formatRange()
+                                + "; use a client of that release, or of the one before or after it");
+                return;
+            }
             SocketChannel channel = connection.getChannel();
             Token token;
             try {
-                token = tokens.authenticateChannel(channel, secret);
+                token = tokens.authenticateChannel(channel, hello.token());
             } catch (HotshardException refusal) {
                 connection.closeWithError(refusal.getErrorCode(), String.valueOf(refusal.getMessage()));
                 return;
@@ -139,11 +150,11 @@ final class Authenticator {
 
         private void admitPeer(Hello hello) {
             if (secretProof.isValidRequest(hello)) {
-                connection.sendFrame(secretProof.createResponse(hello).encodeFrame());
+                connection.sendFrame(secretProof.createResponse(hello, peers.getProcess().getVersions()).encodeFrame());
             } else if (!credentials.isNodeSecret(hello.token())) {
                 connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the node secret is not that of this cluster");
             } else if (hello.probe()) {
-                connection.sendFrame(peers.getProcess().createHelloFrame(hello.nodeId(), true));
+                connection.sendFrame(peers.getProcess().createHello(hello.nodeId(), true).encodeFrame());
             } else if (!peers.isPeerNodeId(hello.nodeId())) {
                 connection.closeWithError(ErrorCode.INVALID_ARGUMENT, "nodeId=" + hello.nodeId() + " is not a peer");
             } else {

@@ -1,5 +1,8 @@
 package io.hotshard.server.node;
 
+import java.util.OptionalInt;
+import java.util.Objects;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -24,24 +27,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's replica state, locked against a second process: one directory per shard, one for the agent, and an empty
- * file whose name holds the layout version, the cluster and the node. No damage to a file's content can change it.
+ * A node's replica state, locked against a second process: one directory per shard, one for the agent, a
+ * {@link VersionMarker}, and an empty file whose name holds the layout version, the cluster and the node. No damage to
+ * a file's content can change it.
  */
 public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final Pattern OWNER_FILE_NAME = Pattern.compile("owner-v([0-9]{1,9})-(.*)");
     /** Excludes the entries of other programs, such as the lost+found of a mount point. */
-    private static final String NODE_ENTRY_GLOB = "{lock,joined-empty,owner-*,shard-*,agent,application,warm-up}";
+    private static final String NODE_ENTRY_GLOB = "{lock,joined-empty,owner-*,cluster-version-*,shard-*,agent,application,warm-up}";
 
     private static final String JOINED_EMPTY_FILE_NAME = "joined-empty";
     private static final String UNFINISHED_FORMAT_FILE_NAME = "format.unfinished";
 
-    /** A release that changes any stored format raises this, so that earlier releases refuse the whole directory. */
-    public static final int LAYOUT_VERSION = 4;
+    /** Makes the releases before 0.4.0 refuse the directory. Later ones compare the cluster version. */
+    private static final int LAYOUT_VERSION = 4;
 
     private final Path path;
     private final String owner;
     private FileChannel lockFile;
+    private int clusterVersion;
 
     private DataDirectory(Path path, NodeConfig config, FileChannel lockFile) {
         this.owner = "cluster-" + config.cluster().id() + "-node-" + config.nodeId();
@@ -62,13 +67,44 @@ public final class DataDirectory implements AutoCloseable {
         try {
             DataDirectory directory = new DataDirectory(path, config, lockFile);
             directory.acquireLock();
+            directory.clusterVersion = readClusterVersion(path, config);
             directory.createLayout(config, firstStartMarker);
+            directory.raiseClusterVersion(directory.clusterVersion);
             directory.restrictPermissions();
             return directory;
         } catch (IOException | RuntimeException e) {
             lockFile.close();
             throw e;
         }
+    }
+
+    /**
+     * Returns the cluster version with which a node starts, and changes nothing. Throws IncompatibleReleaseException if
+     * this release cannot run with it. An empty directory has the version with which the cluster was created.
+     */
+    static int readClusterVersion(Path path, NodeConfig config) throws IOException {
+        OptionalInt storedVersion = new VersionMarker(path).findVersion();
+        if (storedVersion.isPresent()) {
+            IncompatibleReleaseException.checkVersion("data directory " + path, storedVersion.getAsInt());
+        }
+        int initialVersion = Objects.requireNonNullElse(config.cluster().initialVersion(), ClusterVersions.V1);
+        if (initialVersion > ClusterVersions.SUPPORTED.latest()) {
+            IncompatibleReleaseException.checkVersion("node.json", initialVersion);
+        }
+        return Math.max(initialVersion, storedVersion.orElse(ClusterVersions.V1));
+    }
+
+    synchronized int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Durably marks the directory, so that releases which do not support version refuse it. */
+    synchronized void raiseClusterVersion(int version) throws IOException {
+        restoreLayoutIfRemoved();
+        if (ClusterVersions.SUPPORTED.supportsVersion(version)) {
+            new VersionMarker(path).raiseVersion(version);
+        }
+        clusterVersion = version;
     }
 
     /** The first start renames the marker, so a second one beside it has no effect. */
@@ -111,6 +147,7 @@ public final class DataDirectory implements AutoCloseable {
         markJoinedEmpty();
         Files.createFile(getOwnerFile());
         ConfigFiles.syncPath(path);
+        raiseClusterVersion(clusterVersion);
     }
 
     /** Returns whether the node was emptied or added, and so can have missed any change of the cluster. */

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import org.jspecify.annotations.Nullable;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.protocol.CallError;
@@ -7,23 +8,29 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.function.Predicate;
 
 /** Waits for the answer to the HELLO on a connection that this node dialed. */
 final class DialHandler extends FrameHandler {
+    @FunctionalInterface
+    interface AnswerCheck {
+        /** Returns why the connection on which answer arrived must not be used, or null. */
+        @Nullable
+        String findProblem(Hello answer);
+    }
+
     private final Runnable onDuplicate;
-    private final Predicate<Hello> isExpectedPeer;
+    private final AnswerCheck answerCheck;
     private final PeerDialer.Callbacks callbacks;
     private boolean finished;
 
     DialHandler(
             Connection connection,
             Runnable onDuplicate,
-            Predicate<Hello> isExpectedPeer,
+            AnswerCheck answerCheck,
             PeerDialer.Callbacks callbacks) {
         super(connection);
         this.onDuplicate = onDuplicate;
-        this.isExpectedPeer = isExpectedPeer;
+        this.answerCheck = answerCheck;
         this.callbacks = callbacks;
     }
 
@@ -57,11 +64,12 @@ final class DialHandler extends FrameHandler {
     }
 
     private void completeHandshake(Hello hello) {
-        if (isExpectedPeer.test(hello)) {
+        String problem = answerCheck.findProblem(hello);
+        if (problem == null) {
             finished = true;
-            callbacks.onConnected().accept(connection, hello.processId());
+            callbacks.onConnected().accept(connection, hello);
         } else {
-            failHandshake("nodeId=" + hello.nodeId() + " answered at this address, or its node secret is wrong");
+            failHandshake(problem);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.hotshard.server.node;
 
+import java.util.function.Consumer;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.config.NodeConfig;
@@ -16,24 +18,38 @@ final class LocalProcess {
     private final NodeConfig config;
     private final long processId = RANDOM.nextLong(Hello.NO_PROCESS + 1, Long.MAX_VALUE);
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
+    private final ActiveVersion activeVersion;
 
+    /** Creates a process that only probes other nodes, and so stores and announces no version. */
     LocalProcess(NodeConfig config) {
+        this(config, ClusterVersions.V1, _ -> {}, _ -> {});
+    }
+
+    LocalProcess(NodeConfig config, int clusterVersion, ActiveVersion.Store versionStore, Consumer<ClusterVersions> announcer) {
         this.config = config;
+        this.activeVersion = new ActiveVersion(clusterVersion, versionStore, announcer, fatalError::complete);
+    }
+
+    ActiveVersion getActiveVersion() {
+        return activeVersion;
+    }
+
+    ClusterVersions getVersions() {
+        return activeVersion.getVersions();
     }
 
     long getProcessId() {
         return processId;
     }
 
-    byte[] createHelloFrame(int targetNodeId, boolean probe) {
+    Hello createHello(int targetNodeId, boolean probe) {
         NodeIdentity target = new NodeIdentity(config.cluster().id(), targetNodeId);
         return new Hello(
                         target,
                         config.nodeId(),
                         processId,
                         probe,
-                        config.credentials().getNodeSecret())
-                .encodeFrame();
+                        config.credentials().getNodeSecret(), getVersions());
     }
 
     CompletableFuture<String> getFatalError() {

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -121,6 +122,9 @@ public final class Node implements AutoCloseable {
                 ClusterSettings.SETTING_NAME, (_, onApplied) -> node.platform.applyClusterSettings(onApplied));
         // The platform has applied the tokens of a state before its settings are announced.
         node.runtime.addSettingListener(TokenList.SETTING_NAME, (_, onApplied) -> onApplied.run());
+        node.runtime.addSettingListener(
+                FinalizedVersion.SETTING_NAME,
+                (_, onApplied) -> node.peers.raiseVersion(FinalizedVersion.readVersion(node.getClusterState()), onApplied));
         node.runtime.startAgent();
         return node;
     }
@@ -326,6 +330,7 @@ public final class Node implements AutoCloseable {
                 runtime.getHotPartitions(),
                 httpCallMonitor.getCounts(),
                 ReleaseName.CURRENT,
+                peers.getProcess().getVersions(),
                 platform.getConfig().settings());
     }
 

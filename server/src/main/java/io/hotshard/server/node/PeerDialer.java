@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import java.util.function.BiConsumer;
 import io.hotshard.client.net.Transports;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Hello;
@@ -21,15 +22,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to nodes. Peer loop only. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches a callback.
 final class PeerDialer {
-    /** A dial ends in one of these. onConnected also receives the processId that answered. */
-    record Callbacks(ObjLongConsumer<Connection> onConnected, Consumer<String> onFailure) {}
+    /** A dial ends in one of these. onConnected also receives the answer to HELLO. */
+    record Callbacks(BiConsumer<Connection, Hello> onConnected, Consumer<String> onFailure) {}
 
     /** Returns all addresses of a host. It blocks. */
     @FunctionalInterface
@@ -39,8 +38,8 @@ final class PeerDialer {
 
     private record Dial(
             NodeAddress address,
-            byte[] helloFrame,
-            Predicate<Hello> isExpectedPeer,
+            Hello hello,
+            DialHandler.AnswerCheck answerCheck,
             Runnable onDuplicate,
             Callbacks callbacks) {}
 
@@ -71,42 +70,69 @@ final class PeerDialer {
     }
 
     void dialPeer(NodeRecord peer, Callbacks callbacks) {
-        Dial dial = createDial(peer.nodeId(), NodeAddress.parseAddress(peer.address()), false, callbacks);
-        startDial(peer.isRemoved() ? prependSecretProof(peer.nodeId(), dial) : dial);
+        NodeAddress address = NodeAddress.parseAddress(peer.address());
+        Runnable dialTask = () -> startDial(createDial(peer.nodeId(), address, false, callbacks));
+        if (peer.isRemoved()) {
+            proveSecret(peer.nodeId(), address, _ -> dialTask.run(), callbacks.onFailure());
+        } else {
+            dialTask.run();
+        }
     }
 
-    /** A removed node's address can have another owner, who must neither get the node secret nor stop this process. */
-    private Dial prependSecretProof(int nodeId, Dial dial) {
+    /**
+     * Gives onProven the answer of nodeId, if it has the node secret. A removed node's address can have another owner,
+     * who must neither get the node secret nor stop this process.
+     */
+    void proveSecret(int nodeId, NodeAddress address, Consumer<Hello> onProven, Consumer<String> onFailure) {
         SecretProof proof = new SecretProof(config);
-        Hello request = proof.createRequest(nodeId);
-        ObjLongConsumer<Connection> onProven = (connection, _) -> {
-            connection.closeNow();
-            startDial(dial);
-        };
-        return new Dial(
-                dial.address(),
-                request.encodeFrame(),
-                hello -> proof.isValidResponse(hello, request),
-                () -> {},
-                new Callbacks(onProven, dial.callbacks().onFailure()));
-    }
-
-    private Dial createDial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {
-        return new Dial(
+        Hello request = proof.createRequest(nodeId, process.getVersions());
+        startDial(new Dial(
                 address,
-                process.createHelloFrame(nodeId, probe),
-                hello -> hello.nodeId() == nodeId && config.credentials().isNodeSecret(hello.token()),
-                process::failAsDuplicate,
-                callbacks);
+                request,
+                answer -> proof.isValidResponse(answer, request) ? null : describeUnexpectedPeer(answer),
+                () -> {},
+                createProbeCallbacks(onProven, onFailure)));
     }
 
     /** Asks which process of nodeId answers at address, without affecting its links. */
     void probeAddress(int nodeId, NodeAddress address, LongConsumer onProcessId, Consumer<String> onFailure) {
-        ObjLongConsumer<Connection> onConnected = (connection, processId) -> {
+        Callbacks callbacks = createProbeCallbacks(answer -> onProcessId.accept(answer.processId()), onFailure);
+        startDial(createDial(nodeId, address, true, callbacks));
+    }
+
+    private static Callbacks createProbeCallbacks(Consumer<Hello> onAnswer, Consumer<String> onFailure) {
+        BiConsumer<Connection, Hello> onConnected = (connection, answer) -> {
             connection.closeNow();
-            onProcessId.accept(processId);
+            onAnswer.accept(answer);
         };
-        startDial(createDial(nodeId, address, true, new Callbacks(onConnected, onFailure)));
+        return new Callbacks(onConnected, onFailure);
+    }
+
+    private Dial createDial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {
+        Hello hello = process.createHello(nodeId, probe);
+        return new Dial(address, hello, answer -> findProblem(hello, answer), process::failAsDuplicate, callbacks);
+    }
+
+    private @Nullable String findProblem(Hello sent, Hello answer) {
+        if (answer.nodeId() != sent.target().nodeId() || !config.credentials().isNodeSecret(answer.token())) {
+            return describeUnexpectedPeer(answer);
+        }
+        if (sent.probe()) {
+            return null;
+        }
+        // A version is announced only on established connections.
+        if (process.getVersions().active() > Math.max(sent.versions().active(), answer.versions().active())) {
+            return "the cluster version changed during the handshake";
+        }
+        return process.getActiveVersion().tryAdoptPeerVersion(answer.nodeId(), answer.versions());
+    }
+
+    private static String describeUnexpectedPeer(Hello answer) {
+        return "nodeId=" + answer.nodeId() + " answered at this address, or its node secret is wrong";
+    }
+
+    LocalProcess getProcess() {
+        return process;
     }
 
     void stopDialing() {
@@ -173,10 +199,10 @@ final class PeerDialer {
             channel.pipeline().addLast(tls.createClientHandler(channel, dial.address()));
         }
         Connection connection = new Connection(channel, loop);
-        DialHandler handler = new DialHandler(connection, dial.onDuplicate(), dial.isExpectedPeer(), dial.callbacks());
+        DialHandler handler = new DialHandler(connection, dial.onDuplicate(), dial.answerCheck(), dial.callbacks());
         Sockets.installFrameCodec(channel);
         channel.pipeline().addLast(handler);
-        connection.sendFrame(dial.helloFrame());
+        connection.sendFrame(dial.hello().encodeFrame());
         channel.eventLoop()
                 .schedule(
                         () -> handler.failHandshake("HELLO was not answered in time"),

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.cluster.node.FrameDispatcher;
@@ -36,8 +37,18 @@ final class PeerHandler extends FrameHandler {
             return;
         }
         connection.getKeepAlive().recordReceivedFrame();
-        if (type != FrameType.KEEP_ALIVE) {
+        if (type == FrameType.CLUSTER_VERSION) {
+            adoptVersion(ClusterVersions.decode(Frames.readBody(frame)));
+        } else if (type != FrameType.KEEP_ALIVE) {
             dispatchFrame(type, frame);
+        }
+    }
+
+    private void adoptVersion(ClusterVersions versions) {
+        String problem = link.tryAdoptVersion(versions);
+        if (problem != null) {
+            closeReason = problem;
+            connection.closeNow();
         }
     }
 

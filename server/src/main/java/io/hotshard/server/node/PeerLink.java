@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.node.DoublingDelay;
 import io.hotshard.cluster.node.DroppedFrames.Reason;
@@ -137,6 +138,17 @@ final class PeerLink {
         }
     }
 
+    /** Sends a CLUSTER_VERSION frame on both connections. Unlike other frames, it is lost only with its connection. */
+    void announceVersion(byte[] frame) {
+        Stream.of(dialed, accepted).filter(Objects::nonNull).forEach(connection -> connection.sendFrame(frame));
+    }
+
+    /** See {@link ActiveVersion#tryAdoptPeerVersion}. */
+    @Nullable
+    String tryAdoptVersion(ClusterVersions versions) {
+        return dialer.getProcess().getActiveVersion().tryAdoptPeerVersion(peerNodeId, versions);
+    }
+
     /** Counts a frame in either direction. */
     void countFrame() {
         frameCount++;
@@ -171,8 +183,8 @@ final class PeerLink {
         }
     }
 
-    private void addDialedConnection(Connection connection, long processId) {
-        switchToProcess(processId);
+    private void addDialedConnection(Connection connection, Hello answer) {
+        switchToProcess(answer.processId());
         dialing = false;
         dialed = connection;
         startUsing(connection);

@@ -1,5 +1,8 @@
 package io.hotshard.server.node;
 
+import java.io.UncheckedIOException;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
@@ -62,10 +65,9 @@ final class PeerLinks implements NodeTransport {
 
     private volatile @Nullable Attachment attachment;
 
-    PeerLinks(String nodeName, NodeConfig config, @Nullable NodeTls tls, NodeLoops loops, InjectedFaults faults) {
-
+    PeerLinks(String nodeName, NodeConfig config, @Nullable NodeTls tls, NodeLoops loops, InjectedFaults faults, int clusterVersion, ActiveVersion.Store versionStore) {
         this.nodeId = config.nodeId();
-        this.process = new LocalProcess(config);
+        this.process = new LocalProcess(config, clusterVersion, versionStore, this::announceVersion);
         this.loop = loops.getPeerLoop();
         this.clientLoop = loops.getClientLoops().getFirst();
         this.faults = faults;
@@ -128,6 +130,28 @@ final class PeerLinks implements NodeTransport {
 
     LocalProcess getProcess() {
         return process;
+    }
+
+    /** Raises the node's cluster version, and repeats that while its disk fails. An unsupported version stops the node. */
+    void raiseVersion(int version, Runnable onRaised) {
+        loop.execute(() -> {
+            try {
+                process.getActiveVersion().raiseVersion("the directory", version);
+                onRaised.run();
+            } catch (IncompatibleReleaseException e) {
+                logger.debug("The node stops", e);
+            } catch (UncheckedIOException e) {
+                logger.warn("Retrying in 1 s: {}", e.getMessage());
+                var _ = loop.getEventLoop().schedule(() -> raiseVersion(version, onRaised), 1, TimeUnit.SECONDS);
+            }
+        });
+    }
+
+    private void announceVersion(ClusterVersions versions) {
+        ByteWriter frame = new ByteWriter();
+        Frames.writeHeader(frame, FrameType.CLUSTER_VERSION, Frames.NO_SHARD);
+        versions.encode(frame);
+        createdLinks.forEach(link -> link.announceVersion(frame.toByteArray()));
     }
 
     /** Fails this process if another one answers at its address. A node need not be able to reach its own address. */
@@ -252,6 +276,13 @@ final class PeerLinks implements NodeTransport {
 
     /** The probe starts after hello arrived, so another processId in its answer is not that of a dead predecessor. */
     private void admitConnection(Hello hello, Connection connection) {
+        String versionProblem = getLink(hello.nodeId()).tryAdoptVersion(hello.versions());
+        if (versionProblem != null) {
+            // The answer tells a peer whose release is too old that it must stop.
+            connection.sendFrame(process.createHello(hello.nodeId(), false).encodeFrame());
+            connection.closeWithError(ErrorCode.UNAVAILABLE, versionProblem);
+            return;
+        }
         NodeAddress address = getLink(hello.nodeId()).findAddressToProbe(hello.processId());
         if (address == null) {
             attachConnection(hello, connection);
@@ -279,7 +310,7 @@ final class PeerLinks implements NodeTransport {
 
     private void attachConnection(Hello hello, Connection connection) {
         if (connection.getChannel().isActive()) {
-            connection.sendFrame(process.createHelloFrame(hello.nodeId(), false));
+            connection.sendFrame(process.createHello(hello.nodeId(), false).encodeFrame());
             getLink(hello.nodeId()).addAcceptedConnection(connection, hello.processId());
         }
     }

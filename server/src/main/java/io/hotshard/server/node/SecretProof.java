@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.config.Credentials;
@@ -27,34 +28,34 @@ final class SecretProof {
         this.config = config;
     }
 
-    Hello createRequest(int targetNodeId) {
-        return createHello(Role.REQUEST, config.nodeId(), targetNodeId, RANDOM.nextLong());
+    Hello createRequest(int targetNodeId, ClusterVersions versions) {
+        return createHello(Role.REQUEST, config.nodeId(), targetNodeId, RANDOM.nextLong(), versions);
     }
 
     boolean isValidRequest(Hello hello) {
-        return matchesHello(hello, createHello(Role.REQUEST, hello.nodeId(), config.nodeId(), hello.processId()));
+        return matchesHello(hello, createHello(Role.REQUEST, hello.nodeId(), config.nodeId(), hello.processId(), hello.versions()));
     }
 
-    Hello createResponse(Hello request) {
-        return createHello(Role.RESPONSE, request.target().nodeId(), request.nodeId(), request.processId());
+    Hello createResponse(Hello request, ClusterVersions versions) {
+        return createHello(Role.RESPONSE, request.target().nodeId(), request.nodeId(), request.processId(), versions);
     }
 
     boolean isValidResponse(Hello hello, Hello request) {
-        return matchesHello(hello, createResponse(request));
+        return matchesHello(hello, createResponse(request, hello.versions()));
     }
 
     private static boolean matchesHello(Hello hello, Hello expected) {
         return MessageDigest.isEqual(hello.encodeFrame(), expected.encodeFrame());
     }
 
-    private Hello createHello(Role role, int senderNodeId, int targetNodeId, long challenge) {
+    private Hello createHello(Role role, int senderNodeId, int targetNodeId, long challenge, ClusterVersions versions) {
         NodeIdentity target = new NodeIdentity(config.cluster().id(), targetNodeId);
-        byte[] message = new Hello(target, senderNodeId, challenge, true, role.name()).encodeFrame();
+        byte[] message = new Hello(target, senderNodeId, challenge, true, role.name(), versions).encodeFrame();
         return new Hello(
                 target,
                 senderNodeId,
                 challenge,
                 true,
-                Credentials.computeCode(config.credentials().getNodeSecret(), message));
+                Credentials.computeCode(config.credentials().getNodeSecret(), message), versions);
     }
 }

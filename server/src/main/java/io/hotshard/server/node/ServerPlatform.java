@@ -87,7 +87,7 @@ final class ServerPlatform implements NodePlatform {
         this.loops = loops;
         this.warmingUp = warmingUp;
         decoderPool = DecoderPool.createPool(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
-        peers = new PeerLinks(name, config, tls, loops, faults);
+        peers = new PeerLinks(name, config, tls, loops, faults, data.getClusterVersion(), data::raiseClusterVersion);
         cpuMeter = new CpuMeter(
                 config.getIntSetting(Setting.EVENT_LOOP_COUNT),
                 !NodeAddress.isLoopbackHost(config.getAddress().host()));
@@ -238,6 +238,11 @@ final class ServerPlatform implements NodePlatform {
     @Override
     public int getCpuSpeed() {
         return speedMeter.getStatus().speed();
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return peers.getProcess().getVersions().active();
     }
 
     @Override

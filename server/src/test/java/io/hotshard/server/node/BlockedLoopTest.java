@@ -2,6 +2,7 @@ package io.hotshard.server.node;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.node.DroppedFrames;
@@ -38,7 +39,7 @@ final class BlockedLoopTest {
     private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
     private final MemoryBudget budget = MemoryBudget.createDefault();
     private final FrameRouter router = new FrameRouter(0, budget.getHeap(), (_, _, _) -> {}, (_, _) -> {});
-    private final PeerLinks peers = new PeerLinks("test", createConfig(), null, loops, new InjectedFaults());
+    private final PeerLinks peers = new PeerLinks("test", createConfig(), null, loops, new InjectedFaults(), ClusterVersions.V1, _ -> {});
     private final FrameDispatcher dispatcher = new FrameDispatcher(
             0,
             RelayRouter.DEFAULT_FRAMES_PER_SECOND,

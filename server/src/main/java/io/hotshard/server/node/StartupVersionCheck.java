@@ -1,0 +1,102 @@
+package io.hotshard.server.node;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.server.ReleaseName;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares this release with the stored data and with the first peer that answers, before a starting node changes its
+ * data directory. If no peer answers, the node starts, and the handshakes of its links make the same comparison.
+ */
+public final class StartupVersionCheck {
+    private static final int MAX_PROBE_COUNT = 5;
+    private static final long TIMEOUT_MS = 2_000;
+
+    /** How the releases before 0.4.0 refuse a HELLO. */
+    private static final String LEGACY_REFUSAL =
+            "protocol version=" + Frames.PROTOCOL_VERSION + " is not the supported version=";
+
+    private final NodeConfig config;
+    private final int ownVersion;
+    /** Whether the start would make the directory unusable for a release before 0.4.0 that created the cluster. */
+    private final boolean convertsData;
+
+    /** Completes with a check, which throws if the node must not start. */
+    private final CompletableFuture<Runnable> outcome = new CompletableFuture<>();
+
+    private int pendingProbeCount;
+
+    private StartupVersionCheck(Path dataPath, NodeConfig config) throws IOException {
+        this.config = config;
+        this.ownVersion = DataDirectory.readClusterVersion(dataPath, config);
+        this.convertsData = config.cluster().initialVersion() == null
+                && new VersionMarker(dataPath).findVersion().isEmpty();
+    }
+
+    /** Throws IncompatibleReleaseException if this release is too old or too new. Blocks for at most 2 s. */
+    public static void checkRelease(Path dataPath, NodeConfig config, @Nullable NodeTls tls) throws IOException {
+        StartupVersionCheck check = new StartupVersionCheck(dataPath, config);
+        NodeLoop loop = NodeLoop.startLoop("version-check");
+        PeerDialer dialer = new PeerDialer(config, tls, loop, new LocalProcess(config), InetAddress::getAllByName);
+        try {
+            loop.execute(() -> check.startProbes(dialer));
+            check.outcome
+                    .completeOnTimeout(() -> {}, TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join()
+                    .run();
+        } finally {
+            CompletableFuture.runAsync(dialer::stopDialing, loop).join();
+            loop.stopLoop();
+        }
+    }
+
+    /** Consecutive IDs are in different zones, so some of these nodes run while one zone is stopped. */
+    private void startProbes(PeerDialer dialer) {
+        List<NodeAddress> nodes = config.cluster().nodes();
+        int[] peerNodeIds = IntStream.rangeClosed(1, nodes.size())
+                .map(offset -> (config.nodeId() + offset) % nodes.size())
+                .filter(nodeId -> nodeId != config.nodeId())
+                .limit(MAX_PROBE_COUNT)
+                .toArray();
+        pendingProbeCount = peerNodeIds.length;
+        for (int nodeId : peerNodeIds) {
+            String peerName = "nodeId=" + nodeId + " at " + nodes.get(nodeId).formatAddress();
+            Consumer<String> onFailure = reason -> handleFailure(peerName, reason);
+            dialer.proveSecret(
+                    nodeId,
+                    nodes.get(nodeId),
+                    answer -> outcome.complete(() -> IncompatibleReleaseException.checkVersion(
+                            peerName, Math.max(ownVersion, answer.versions().active()))),
+                    onFailure);
+        }
+        completeIfUnanswered();
+    }
+
+    private void handleFailure(String peerName, String reason) {
+        if (convertsData && reason.contains(LEGACY_REFUSAL)) {
+            outcome.complete(() -> {
+                throw new IncompatibleReleaseException(peerName + " runs a release before 0.4.0, from which there is no"
+                        + " rolling upgrade to " + ReleaseName.CURRENT
+                        + "; stop all nodes first, or start this node with its previous release");
+            });
+        }
+        pendingProbeCount--;
+        completeIfUnanswered();
+    }
+
+    private void completeIfUnanswered() {
+        if (pendingProbeCount == 0) {
+            outcome.complete(() -> {});
+        }
+    }
+}
