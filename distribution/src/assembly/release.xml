@@ -78,6 +78,15 @@
       <source>src/assembly/hotshard.service</source>
       <outputDirectory>systemd</outputDirectory>
     </file>
+    <file>
+      <source>src/assembly/Dockerfile</source>
+      <outputDirectory>container</outputDirectory>
+    </file>
+    <file>
+      <source>src/assembly/kubernetes.yaml</source>
+      <outputDirectory>container</outputDirectory>
+      <filtered>true</filtered>
+    </file>
     <!-- The POMs of the Maven repository from which applications take the API, the client and the test kit. -->
     <file>
       <source>../pom.xml</source>

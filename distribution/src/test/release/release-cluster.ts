@@ -49,16 +49,26 @@ export class ReleaseCluster {
   private constructor(
     readonly directory: string,
     readonly config: ClusterConfig,
+    private readonly createArguments: (nodeId: number) => string,
   ) {}
 
-  static async startCluster(): Promise<ReleaseCluster> {
+  /** Starts no node. createArguments returns the arguments of bin/hotshard that run a node. */
+  static async initializeCluster(
+    initOptions: string[],
+    createArguments: (nodeId: number) => string,
+  ): Promise<ReleaseCluster> {
     const directory = await installRelease();
     const basePort = await findFreePorts(2 * NODE_IDS.length);
     const hosts = NODE_IDS.map((nodeId) => `localhost:${basePort + 2 * nodeId}`).join();
     const options = ["--directory", "prod", "--hosts", hosts, "--transport", "tls", "--set", "warmUpMs=0"];
-    await runProgram("bin/hotshard", ["init", ...options, "--set", "eventLoopCount=2"], { cwd: directory });
+    await runProgram("bin/hotshard", ["init", ...options, "--set", "eventLoopCount=2", ...initOptions], { cwd: directory });
     const config = JSON.parse(await readFile(join(directory, "prod/client.json"), "utf8")) as ClusterConfig;
-    const cluster = new ReleaseCluster(directory, config);
+    return new ReleaseCluster(directory, config, createArguments);
+  }
+
+  static async startCluster(): Promise<ReleaseCluster> {
+    const cluster = await ReleaseCluster.initializeCluster([], (nodeId) => `server --config prod/node-${nodeId}`);
+    const { directory } = cluster;
     for (const nodeId of NODE_IDS) {
       await mkdir(join(directory, `prod/node-${nodeId}/data`));
       await runProgram("chmod", ["a-w", join(directory, `prod/node-${nodeId}`)]);
@@ -125,7 +135,7 @@ export class ReleaseCluster {
 
   /** Resolves once the cluster is healthy. */
   async startStoppedNodes(): Promise<void> {
-    NODE_IDS.filter((nodeId) => !this.#processes.has(nodeId)).forEach((nodeId) => this.#startNode(nodeId));
+    NODE_IDS.filter((nodeId) => !this.#processes.has(nodeId)).forEach((nodeId) => this.startNode(nodeId));
     for (const nodeId of NODE_IDS) {
       await this.waitForResponse(nodeId, "/health", 200, "HEALTHY");
     }
@@ -141,15 +151,15 @@ export class ReleaseCluster {
   }
 
   async stopCluster(): Promise<void> {
-    await Promise.all(NODE_IDS.map((nodeId) => this.stopNode(nodeId, "SIGKILL")));
+    await Promise.all([...this.#processes.keys()].map((nodeId) => this.stopNode(nodeId, "SIGKILL")));
     await runProgram("chmod", ["-R", "u+w", this.directory]);
     await rm(this.directory, { recursive: true });
   }
 
-  #startNode(nodeId: number): void {
+  startNode(nodeId: number): void {
     // Root would ignore the configuration's mode.
     const restriction = process.getuid?.() === 0 ? "setpriv --bounding-set=-dac_override --inh-caps=-dac_override" : "";
-    const command = `ulimit -n ${DESCRIPTOR_LIMIT}; exec ${restriction} bin/hotshard server --config prod/node-${nodeId}`;
+    const command = `ulimit -n ${DESCRIPTOR_LIMIT}; exec ${restriction} bin/hotshard ${this.createArguments(nodeId)}`;
     const jvmOptions = "-Djava.io.tmpdir=/dev/null/tmp -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
     const child = spawn("bash", ["-c", command], {
       cwd: this.directory,

@@ -30,12 +30,11 @@ final class AddNodeCommand extends PlacementCommand {
                     .println("Added and started node " + nodeId + ", which logs to " + localCluster.getLogFile(nodeId));
         } else if (localCluster == null && host != null) {
             int nodeId = new ClusterResizer(getClusterFilePath()).addNode(NodeAddress.parseAddress(host), reserved);
+            NodeDirectory directory = NodeDirectory.locateInCluster(getClusterDirectory(), nodeId);
             getOutput()
                     .printf(
-                            "Added node %d. Move %s to its host, and run 'hotshard server --config DIRECTORY' there.%n",
-                            nodeId,
-                            NodeDirectory.locateInCluster(getClusterDirectory(), nodeId)
-                                    .path());
+                            "Added node %d. Move %s to its host, and run 'hotshard server --config DIRECTORY%s' there.%n",
+                            nodeId, directory.path(), directory.formatServerOptions());
         } else {
             throw new ConfigurationException(
                     host == null ? "--host is required" : "a local cluster selects the address itself; omit --host");

@@ -51,6 +51,11 @@ final class InitCommand extends BaseCommand {
             description = "${COMPLETION-CANDIDATES}. Default: TLS, or LOOPBACK if all hosts are loopback.")
     private @Nullable Transport transport;
 
+    @Option(
+            names = "--shared-config",
+            description = "Writes one directory for all nodes, as containers need. Each then runs with --node-id.")
+    private boolean sharedConfig;
+
     @Mixin
     private CreationOptions creation = new CreationOptions();
 
@@ -70,18 +75,21 @@ final class InitCommand extends BaseCommand {
                                         .toList())))
                 .withReservedNodes(reservedNodes);
         new ClusterInitializer(cluster, creation.settings, dataDirectory, creation.applicationJar)
-                .writeCluster(directory);
+                .writeCluster(directory, sharedConfig);
         printInstructions(cluster);
         return SUCCESS;
     }
 
     private void printInstructions(ClusterConfig cluster) {
-        getOutput().println("Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
+        getOutput().println(sharedConfig
+                ? "Give all hosts this directory, run 'hotshard server --config DIRECTORY' on each, and then delete its file first-start:"
+                : "Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
         for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
+            NodeDirectory node = NodeDirectory.locateInCluster(directory, nodeId);
             getOutput()
                     .printf(
-                            "  %s  %s%n",
-                            NodeDirectory.locateInCluster(directory, nodeId).path(),
+                            "  %s%s  %s%n",
+                            node.path(), node.formatServerOptions(),
                             cluster.nodes().get(nodeId).formatAddress());
         }
         getOutput().println("Operators use cluster.json. Applications use client.json, which has no admin token.");

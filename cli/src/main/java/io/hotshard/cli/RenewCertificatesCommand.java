@@ -21,9 +21,9 @@ final class RenewCertificatesCommand extends ClusterCommand {
     public Integer call() throws IOException {
         CertificateRenewal.renewCertificates(getClusterFilePath(), listNodes(), outputDirectory, Instant.now());
         getOutput().printf("""
-                Copy the files of each %s into that node's configuration directory.
+                Copy the files of each subdirectory of %s into the configuration directory of that name.
                 Restart the nodes one at a time, and give the updated client.json and ca.crt to applications.
-                """, outputDirectory.resolve("node-ID"));
+                """, outputDirectory);
         return SUCCESS;
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.cli;
 
+import org.jspecify.annotations.Nullable;
 import io.hotshard.server.node.IncompatibleReleaseException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.Server;
@@ -23,6 +24,15 @@ final class ServerCommand extends BaseCommand {
     @Option(names = "--config", paramLabel = "DIR", required = true, description = "A node directory from 'init'.")
     private Path configPath;
 
+    @Option(
+            names = "--node-id",
+            paramLabel = "ID",
+            description = "The node to run, if the directory is from 'init --shared-config'.")
+    private @Nullable Integer sharedNodeId;
+
+    @Option(names = "--data-directory", paramLabel = "DIR", description = "Overrides dataDirectory of node.json.")
+    private @Nullable Path dataPath;
+
     @Override
     public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(HaltingHandler.startHandler(
@@ -35,7 +45,7 @@ final class ServerCommand extends BaseCommand {
         Path directory = Files.isRegularFile(configPath) ? configPath.resolveSibling(".") : configPath;
         Server server;
         try {
-            server = Server.startServer(new NodeDirectory(directory));
+            server = Server.startServer(new NodeDirectory(directory, sharedNodeId), dataPath);
         } catch (RuntimeException e) {
             if (isPermanentFailure(e)) {
                 return reportPermanentFailure(String.valueOf(e.getMessage()));

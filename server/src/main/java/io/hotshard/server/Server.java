@@ -1,5 +1,6 @@
 package io.hotshard.server;
 
+import io.hotshard.server.node.FirstStartGate;
 import io.hotshard.server.node.StartupVersionCheck;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.replication.ReplicaStatus;
@@ -88,13 +89,21 @@ public final class Server implements AutoCloseable {
 
     /** Checks the configuration, and returns once the node listens on both ports. It then warms up. */
     public static Server startServer(NodeDirectory directory) throws IOException {
+        return startServer(directory, null);
+    }
+
+    /** dataOverride replaces the configured data directory. A shared directory's first start blocks; see {@link FirstStartGate}. */
+    public static Server startServer(NodeDirectory directory, @Nullable Path dataOverride) throws IOException {
         NodeConfig config = directory.readConfig();
         ApplicationCode initialApplication = loadApplication(directory, config);
-        boolean isFirstStart = DataDirectory.isFirstStart(directory.getFirstStartMarker());
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
-        Path dataPath = directory.path().resolve(config.dataDirectory());
-        StartupVersionCheck.checkRelease(dataPath, config, tls);
-        DataDirectory data = DataDirectory.openDirectory(dataPath, config, directory.getFirstStartMarker());
+        Path dataPath = dataOverride != null ? dataOverride.toAbsolutePath() : directory.path().resolve(config.dataDirectory());
+        boolean hasRunningPeer = StartupVersionCheck.checkRelease(dataPath, config, tls);
+        Path marker = directory.sharedNodeId() == null
+                ? directory.getFirstStartMarker()
+                : FirstStartGate.waitForMarkerRemoval(directory.getFirstStartMarker(), dataPath, hasRunningPeer);
+        boolean isFirstStart = DataDirectory.isFirstStart(marker);
+        DataDirectory data = DataDirectory.openDirectory(dataPath, config, marker);
         ClusterFile cluster = config.createClusterFile(tls == null ? null : tls.getCaCertificate());
         Server server = null;
         try {

@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.directory.FinalizedVersion;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
@@ -183,9 +185,7 @@ final class SimulatedOperator {
             case ISOLATE -> submitCommand(new Command.Isolate(drawPartition()));
             case ISOLATE_WITH_RATES -> submitCommand(drawSale());
             case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
-            case PUT_SETTING ->
-                submitCommand(new Command.PutSetting(
-                        SETTING_NAME, new byte[] {(byte) random.nextInt()}, Command.PutSetting.ANY_VERSION));
+            case PUT_SETTING -> submitCommand(drawSetting());
             case DESTROY_NODE -> {
                 SimulatedNode destroyedNode = cluster.getNodes().get(destroyableNodeId);
                 if (reserveDiskDamage(destroyedNode)) {
@@ -232,6 +232,17 @@ final class SimulatedOperator {
     }
 
     /** Cuts the power of all nodes in the zone of node. Some outages outlast the repair delay. */
+    /** Every fourth change finalizes an upgrade. */
+    private Command drawSetting() {
+        byte value = (byte) random.nextInt();
+        return value % 4 == 0
+                ? new Command.PutSetting(
+                        FinalizedVersion.SETTING_NAME,
+                        FinalizedVersion.encodeVersion(ClusterVersions.SUPPORTED.latest()),
+                        Command.PutSetting.ANY_VERSION)
+                : new Command.PutSetting(SETTING_NAME, new byte[] {value}, Command.PutSetting.ANY_VERSION);
+    }
+
     private void loseZone(SimulatedNode node) {
         ClusterState state = cluster.getLatestState();
         List<SimulatedNode> lostNodes = state.getNodes().stream()

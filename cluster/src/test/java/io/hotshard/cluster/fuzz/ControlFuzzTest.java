@@ -103,6 +103,10 @@ final class ControlFuzzTest {
                                 List.of(changedShard),
                                 List.of(new SettingRecord("name", 2, VALUE, false))),
                         0),
+                new ControlMessage.CompressedUpdate(
+                        new StateDelta(ClusterState.INITIAL_VERSION, 2, List.of(createNode(NODE_COUNT)), List.of(changedShard), List.of())
+                                .encodeBytes(ClusterVersions.V2),
+                        0),
                 new ControlMessage.UpdateRequest(0),
                 query,
                 new ControlMessage.RemovalConfirmation(query),

@@ -38,6 +38,9 @@ public final class CertificateRenewal {
                 renewedFiles.put(path, replaceAuthority(ClusterFile.readFile(path), authority));
             }
             ConfigFiles.createEmptyDirectory(outputDirectory);
+            if (NodeDirectory.isShared(directory)) {
+                NodeDirectory.createSharedDirectory(outputDirectory);
+            }
             for (ClusterFile.Node node : nodes) {
                 NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(outputDirectory, node.id());
                 PrivateFiles.createDirectories(nodeDirectory.path());

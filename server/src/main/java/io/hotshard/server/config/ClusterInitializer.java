@@ -32,6 +32,11 @@ public record ClusterInitializer(
 
     /** Fills directory, which must be empty or absent, and returns the content of its cluster.json. */
     public ClusterFile writeCluster(Path directory) throws IOException {
+        return writeCluster(directory, false);
+    }
+
+    /** With isShared, all nodes get one configuration directory. */
+    public ClusterFile writeCluster(Path directory, boolean isShared) throws IOException {
         Credentials credentials = Credentials.generateCredentials();
         String application = InitialApplication.encodeDescriptor(
                 ApplicationCode.loadFile(applicationJar).describeApplication(_ -> {}));
@@ -39,19 +44,22 @@ public record ClusterInitializer(
                 .mapToObj(nodeId -> createNodeConfig(nodeId, credentials, application))
                 .toList();
         ConfigFiles.createEmptyDirectory(directory);
-        ClusterDirectoryLock.runLocked(directory, () -> writeFiles(directory, configs, credentials));
+        ClusterDirectoryLock.runLocked(directory, () -> writeFiles(directory, configs, credentials, isShared));
         return ClusterFile.readFile(directory.resolve(CLUSTER_FILE_NAME));
     }
 
-    private void writeFiles(Path directory, List<NodeConfig> configs, Credentials credentials) throws IOException {
+    private void writeFiles(Path directory, List<NodeConfig> configs, Credentials credentials, boolean isShared) throws IOException {
         // A concurrent command can have filled it.
         ConfigFiles.createEmptyDirectory(directory);
+        if (isShared) {
+            NodeDirectory.createSharedDirectory(directory);
+        }
         for (NodeConfig config : configs) {
             NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(directory, config.nodeId());
-            writeNodeDirectory(nodeDirectory, config, applicationJar);
+            writeNodeFiles(nodeDirectory, config, applicationJar);
             ConfigFiles.writeText(nodeDirectory.getFirstStartMarker(), "");
         }
-        writeNodeDirectory(NodeDirectory.locateTemplate(directory), configs.getFirst(), applicationJar);
+        writeNodeFiles(NodeDirectory.locateTemplate(directory), configs.getFirst(), applicationJar);
         String caCertificate = cluster.usesTls() ? writeCertificates(directory) : null;
         ClusterFile clusterFile = cluster.createClusterFile(credentials, caCertificate);
         new ClusterFile(cluster.id(), clusterFile.token(), null, caCertificate, clusterFile.nodes())
@@ -83,18 +91,14 @@ public record ClusterInitializer(
         ConfigFiles.writeText(directory.getPrivateKeyFile(), identity.privateKey());
     }
 
-    private static void writeNodeDirectory(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
-            throws IOException {
-        ConfigFiles.createEmptyDirectory(directory.path());
-        writeNodeFiles(directory, config, applicationJar);
-    }
-
     static void writeNodeFiles(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
             throws IOException {
-        if (applicationJar != null) {
+        PrivateFiles.createDirectories(directory.path());
+        boolean hasSharedFiles = directory.sharedNodeId() != null && Files.exists(directory.getConfigFile());
+        if (applicationJar != null && !hasSharedFiles) {
             ConfigFiles.writeBytes(directory.path().resolve(APPLICATION_JAR_NAME), Files.readAllBytes(applicationJar));
         }
-        ConfigFiles.writeJson(directory.getConfigFile(), config);
+        directory.writeConfig(config);
     }
 
     private String writeCertificates(Path directory) throws IOException {

@@ -1,5 +1,6 @@
 package io.hotshard.server.config;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -36,10 +37,15 @@ public final class ConfigFiles {
 
     private ConfigFiles() {}
 
-    /** Reads a record. A ConfigurationException names the file and the key. */
-    public static <T extends Record> T readJson(Path file, Class<T> type) throws IOException {
+    /** Reads a record or an ObjectNode. A ConfigurationException names the file and the key. */
+    public static <T> T readJson(Path file, Class<T> type) throws IOException {
+        return parseJson(file, Files.readAllBytes(file), type);
+    }
+
+    /** file only names the source of json in errors. */
+    static <T> T parseJson(Path file, byte[] json, Class<T> type) throws IOException {
         try {
-            T value = MAPPER.readValue(Files.readAllBytes(file), type);
+            T value = MAPPER.readValue(json, type);
             if (value == null) {
                 throw new ConfigurationException(file + ": " + ROOT_PROBLEM);
             }
@@ -49,7 +55,11 @@ public final class ConfigFiles {
         }
     }
 
-    public static void writeJson(Path file, Record value) throws IOException {
+    static ObjectNode convertToTree(Record value) {
+        return MAPPER.valueToTree(value);
+    }
+
+    public static void writeJson(Path file, Object value) throws IOException {
         writeText(file, MAPPER.writeValueAsString(value) + "\n");
     }
 

@@ -1,5 +1,8 @@
 package io.hotshard.server.config;
 
+import java.nio.charset.StandardCharsets;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,14 +11,37 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 
-/** The files of one node's configuration directory. */
-public record NodeDirectory(Path path) {
+/**
+ * The files of one node's configuration directory.
+ *
+ * @param sharedNodeId the node, if all nodes share the directory. Its node.json then has no nodeId, and the names of a
+ *     node's own files have the ID.
+ */
+public record NodeDirectory(Path path, @Nullable Integer sharedNodeId) {
+    private static final String SHARED_DIRECTORY_NAME = "shared";
+    private static final String NODE_ID_KEY = "nodeId";
+
+    public NodeDirectory(Path path) {
+        this(path, null);
+    }
+
     public NodeDirectory {
         path = path.toAbsolutePath().normalize();
     }
 
     public static NodeDirectory locateInCluster(Path clusterDirectory, int nodeId) {
-        return new NodeDirectory(clusterDirectory.resolve("node-" + nodeId));
+        return isShared(clusterDirectory)
+                ? new NodeDirectory(clusterDirectory.resolve(SHARED_DIRECTORY_NAME), nodeId)
+                : new NodeDirectory(clusterDirectory.resolve("node-" + nodeId));
+    }
+
+    static boolean isShared(Path clusterDirectory) {
+        return Files.isDirectory(clusterDirectory.resolve(SHARED_DIRECTORY_NAME));
+    }
+
+    /** Makes {@link #locateInCluster} return one directory for all nodes. */
+    static void createSharedDirectory(Path clusterDirectory) throws IOException {
+        PrivateFiles.createDirectories(clusterDirectory.resolve(SHARED_DIRECTORY_NAME));
     }
 
     /** Returns the directory from which the configurations of added nodes are derived. */
@@ -37,11 +63,25 @@ public record NodeDirectory(Path path) {
     }
 
     public Path getCertificateFile() {
-        return path.resolve("node.crt");
+        return getOwnFile(".crt");
     }
 
     public Path getPrivateKeyFile() {
-        return path.resolve("node.key");
+        return getOwnFile(".key");
+    }
+
+    /** Holds the address of an added node that shares its directory. */
+    private Path getAddressFile() {
+        return getOwnFile("-address.json");
+    }
+
+    private Path getOwnFile(String suffix) {
+        return path.resolve((sharedNodeId == null ? "node" : "node-" + sharedNodeId) + suffix);
+    }
+
+    /** Returns the arguments of 'hotshard server' after DIRECTORY. */
+    public String formatServerOptions() {
+        return sharedNodeId == null ? "" : " --node-id " + sharedNodeId;
     }
 
     public NodeConfig readConfig() throws IOException {
@@ -49,7 +89,33 @@ public record NodeDirectory(Path path) {
             throw new ConfigurationException(
                     getConfigFile() + " does not exist; give a node directory that 'hotshard init' created");
         }
-        return ConfigFiles.readJson(getConfigFile(), NodeConfig.class);
+        ObjectNode json = ConfigFiles.readJson(getConfigFile(), ObjectNode.class);
+        if (json.has(NODE_ID_KEY) == (sharedNodeId != null)) {
+            throw createKeyError(
+                    NODE_ID_KEY,
+                    sharedNodeId == null
+                            ? "is missing; restore it, or pass --node-id if all nodes share this directory"
+                            : "is present, so the directory belongs to one node; omit --node-id");
+        }
+        if (sharedNodeId == null) {
+            return ConfigFiles.readJson(getConfigFile(), NodeConfig.class);
+        }
+        json.put(NODE_ID_KEY, sharedNodeId);
+        if (Files.exists(getAddressFile())) {
+            json.set("address", ConfigFiles.convertToTree(ConfigFiles.readJson(getAddressFile(), NodeAddress.class)));
+        }
+        return ConfigFiles.parseJson(getConfigFile(), json.toString().getBytes(StandardCharsets.UTF_8), NodeConfig.class);
+    }
+
+    /** Keeps an existing node.json that nodes share, since the operator can have edited it. */
+    void writeConfig(NodeConfig config) throws IOException {
+        if (sharedNodeId == null) {
+            ConfigFiles.writeJson(getConfigFile(), config);
+        } else if (config.address() != null) {
+            ConfigFiles.writeJson(getAddressFile(), config.address());
+        } else if (!Files.exists(getConfigFile())) {
+            ConfigFiles.writeJson(getConfigFile(), ConfigFiles.convertToTree(config).without(NODE_ID_KEY));
+        }
     }
 
     /** Returns when the node's certificate or that of its authority expires, whichever is first. */

@@ -38,7 +38,6 @@ public final class NodeIssuer {
                 ? null
                 : templateDirectory.path().resolve(template.applicationJar());
         // An interrupted attempt can have left some of the files.
-        PrivateFiles.createDirectories(nodeDirectory.path());
         ClusterInitializer.writeNodeFiles(nodeDirectory, template.withAddedNode(nodeId, address), applicationJar);
         try {
             if (authority != null) {

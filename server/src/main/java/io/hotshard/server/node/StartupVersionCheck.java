@@ -1,5 +1,7 @@
 package io.hotshard.server.node;
 
+import io.hotshard.protocol.Hello;
+import java.util.function.BooleanSupplier;
 import io.hotshard.protocol.Frames;
 import io.hotshard.server.ReleaseName;
 import io.hotshard.server.config.NodeAddress;
@@ -10,7 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,8 @@ public final class StartupVersionCheck {
     /** Whether the start would make the directory unusable for a release before 0.4.0 that created the cluster. */
     private final boolean convertsData;
 
-    /** Completes with a check, which throws if the node must not start. */
-    private final CompletableFuture<Runnable> outcome = new CompletableFuture<>();
+    /** The starting thread evaluates the result, which throws if the node must not start. */
+    private final CompletableFuture<BooleanSupplier> outcome = new CompletableFuture<>();
 
     private int pendingProbeCount;
 
@@ -43,17 +44,17 @@ public final class StartupVersionCheck {
                 && new VersionMarker(dataPath).findVersion().isEmpty();
     }
 
-    /** Throws IncompatibleReleaseException if this release is too old or too new. Blocks for at most 2 s. */
-    public static void checkRelease(Path dataPath, NodeConfig config, @Nullable NodeTls tls) throws IOException {
+    /** Returns whether a peer answered within 2 s. Throws IncompatibleReleaseException if this release is too old or too new. */
+    public static boolean checkRelease(Path dataPath, NodeConfig config, @Nullable NodeTls tls) throws IOException {
         StartupVersionCheck check = new StartupVersionCheck(dataPath, config);
         NodeLoop loop = NodeLoop.startLoop("version-check");
         PeerDialer dialer = new PeerDialer(config, tls, loop, new LocalProcess(config), InetAddress::getAllByName);
         try {
             loop.execute(() -> check.startProbes(dialer));
-            check.outcome
-                    .completeOnTimeout(() -> {}, TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            return check.outcome
+                    .completeOnTimeout(() -> false, TIMEOUT_MS, TimeUnit.MILLISECONDS)
                     .join()
-                    .run();
+                    .getAsBoolean();
         } finally {
             CompletableFuture.runAsync(dialer::stopDialing, loop).join();
             loop.stopLoop();
@@ -71,15 +72,20 @@ public final class StartupVersionCheck {
         pendingProbeCount = peerNodeIds.length;
         for (int nodeId : peerNodeIds) {
             String peerName = "nodeId=" + nodeId + " at " + nodes.get(nodeId).formatAddress();
-            Consumer<String> onFailure = reason -> handleFailure(peerName, reason);
             dialer.proveSecret(
                     nodeId,
                     nodes.get(nodeId),
-                    answer -> outcome.complete(() -> IncompatibleReleaseException.checkVersion(
-                            peerName, Math.max(ownVersion, answer.versions().active()))),
-                    onFailure);
+                    answer -> handleAnswer(peerName, answer),
+                    reason -> handleFailure(peerName, reason));
         }
         completeIfUnanswered();
+    }
+
+    private void handleAnswer(String peerName, Hello answer) {
+        outcome.complete(() -> {
+            IncompatibleReleaseException.checkVersion(peerName, Math.max(ownVersion, answer.versions().active()));
+            return true;
+        });
     }
 
     private void handleFailure(String peerName, String reason) {
@@ -96,7 +102,7 @@ public final class StartupVersionCheck {
 
     private void completeIfUnanswered() {
         if (pendingProbeCount == 0) {
-            outcome.complete(() -> {});
+            outcome.complete(() -> false);
         }
     }
 }
