@@ -231,7 +231,6 @@ final class SimulatedOperator {
         scheduleRestart(node::startProcess);
     }
 
-    /** Cuts the power of all nodes in the zone of node. Some outages outlast the repair delay. */
     /** Every fourth change finalizes an upgrade. */
     private Command drawSetting() {
         byte value = (byte) random.nextInt();
@@ -243,6 +242,7 @@ final class SimulatedOperator {
                 : new Command.PutSetting(SETTING_NAME, new byte[] {value}, Command.PutSetting.ANY_VERSION);
     }
 
+    /** Cuts the power of all nodes in the zone of node. Some outages outlast the repair delay. */
     private void loseZone(SimulatedNode node) {
         ClusterState state = cluster.getLatestState();
         List<SimulatedNode> lostNodes = state.getNodes().stream()

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StartupVersionCheck {
     private static final int MAX_PROBE_COUNT = 5;
-    private static final long TIMEOUT_MS = 2_000;
+    /** Bounds the resolution of host names. Connecting and the handshake have shorter timeouts of their own. */
+    private static final long TIMEOUT_MS = 10_000;
 
     /** How the releases before 0.4.0 refuse a HELLO. */
     private static final String LEGACY_REFUSAL =
@@ -44,7 +45,7 @@ public final class StartupVersionCheck {
                 && new VersionMarker(dataPath).findVersion().isEmpty();
     }
 
-    /** Returns whether a peer answered within 2 s. Throws IncompatibleReleaseException if this release is too old or too new. */
+    /** Returns whether a peer answered. Throws IncompatibleReleaseException if this release is too old or too new. */
     public static boolean checkRelease(Path dataPath, NodeConfig config, @Nullable NodeTls tls) throws IOException {
         StartupVersionCheck check = new StartupVersionCheck(dataPath, config);
         NodeLoop loop = NodeLoop.startLoop("version-check");
