@@ -61,7 +61,9 @@ export class ReleaseCluster {
     const basePort = await findFreePorts(2 * NODE_IDS.length);
     const hosts = NODE_IDS.map((nodeId) => `localhost:${basePort + 2 * nodeId}`).join();
     const options = ["--directory", "prod", "--hosts", hosts, "--transport", "tls", "--set", "warmUpMs=0"];
-    await runProgram("bin/hotshard", ["init", ...options, "--set", "eventLoopCount=2", ...initOptions], { cwd: directory });
+    await runProgram("bin/hotshard", ["init", ...options, "--set", "eventLoopCount=2", ...initOptions], {
+      cwd: directory,
+    });
     const config = JSON.parse(await readFile(join(directory, "prod/client.json"), "utf8")) as ClusterConfig;
     return new ReleaseCluster(directory, config, createArguments);
   }
