@@ -73,6 +73,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Outcomes of refusals, and the cancellation of requests](design/request-cancellation.md)
 - [Request identity from bytes](design/request-identity.md)
 - [Request results](design/request-results.md)
+- [Rolling upgrades](design/rolling-upgrades.md)
 - [The row store](design/row-store.md)
 - [The first seconds of a sale on real servers](design/sale-start.md)
 - [One command for a run on many machines](design/scenarios.md)
@@ -82,6 +83,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Sequenced links between shard leaders](design/sequenced-links.md)
 - [Shards whose histories disagree](design/shard-history.md)
 - [Shard time](design/shard-time.md)
+- [One configuration for all nodes](design/shared-configuration.md)
 - [Buffers that all links share](design/shared-link-buffers.md)
 - [Relays that several hot shards share](design/shared-relays.md)
 - [The simulator and the history checker](design/simulator.md)

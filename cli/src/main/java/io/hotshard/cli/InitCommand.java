@@ -81,15 +81,18 @@ final class InitCommand extends BaseCommand {
     }
 
     private void printInstructions(ClusterConfig cluster) {
-        getOutput().println(sharedConfig
-                ? "Give all hosts this directory, run 'hotshard server --config DIRECTORY' on each, and then delete its file first-start:"
-                : "Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
+        getOutput()
+                .println(
+                        sharedConfig
+                                ? "Give all hosts this directory, run 'hotshard server --config DIRECTORY' on each, and then delete its file first-start:"
+                                : "Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
         for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
             NodeDirectory node = NodeDirectory.locateInCluster(directory, nodeId);
             getOutput()
                     .printf(
                             "  %s%s  %s%n",
-                            node.path(), node.formatServerOptions(),
+                            node.path(),
+                            node.formatServerOptions(),
                             cluster.nodes().get(nodeId).formatAddress());
         }
         getOutput().println("Operators use cluster.json. Applications use client.json, which has no admin token.");

@@ -1,8 +1,8 @@
 package io.hotshard.cli;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.ReleaseName;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.FileDescriptor;
@@ -140,7 +140,9 @@ public final class Main {
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"Hotshard " + ReleaseName.CURRENT + " (" + ClusterVersions.SUPPORTED.formatRange() + ")"};
+            return new String[] {
+                "Hotshard " + ReleaseName.CURRENT + " (" + ClusterVersions.SUPPORTED.formatRange() + ")"
+            };
         }
     }
 }

@@ -1,14 +1,14 @@
 package io.hotshard.cli;
 
-import org.jspecify.annotations.Nullable;
-import io.hotshard.server.node.IncompatibleReleaseException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.Server;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.node.IncompatibleReleaseException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -76,7 +76,8 @@ final class UpgradeCommand {
                 return reportChange(
                         "The cluster version is now " + version + ".",
                         new SettingUpdater(admin)
-                                .updateSetting(FinalizedVersion.SETTING_NAME, _ -> FinalizedVersion.encodeVersion(version)));
+                                .updateSetting(
+                                        FinalizedVersion.SETTING_NAME, _ -> FinalizedVersion.encodeVersion(version)));
             } catch (IOException e) {
                 throw new IOException(
                         "the finalization can still take effect, so do not roll back, and repeat this command: "

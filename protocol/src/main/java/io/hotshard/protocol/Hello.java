@@ -13,7 +13,8 @@ import io.hotshard.api.codec.MalformedDataException;
  * @param processId a random number that the sending node drew at its start
  * @param probe whether the sender only asks for the receiver's processId, and then closes the connection
  */
-public record Hello(NodeIdentity target, int nodeId, long processId, boolean probe, String token, ClusterVersions versions) {
+public record Hello(
+        NodeIdentity target, int nodeId, long processId, boolean probe, String token, ClusterVersions versions) {
     public static final long NO_PROCESS = 0;
 
     /** For a sender that does not know the cluster's version. */
@@ -50,7 +51,8 @@ public record Hello(NodeIdentity target, int nodeId, long processId, boolean pro
                 reader.readInt(),
                 reader.readLong(),
                 reader.readBoolean(),
-                reader.readString(), ClusterVersions.decode(reader));
+                reader.readString(),
+                ClusterVersions.decode(reader));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.hotshard.server;
 
-import io.hotshard.server.node.FirstStartGate;
-import io.hotshard.server.node.StartupVersionCheck;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.access.PeerTokenFetcher;
@@ -23,8 +21,10 @@ import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.http.WatchRoute;
 import io.hotshard.server.net.ConnectionLimit;
 import io.hotshard.server.node.DataDirectory;
+import io.hotshard.server.node.FirstStartGate;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
+import io.hotshard.server.node.StartupVersionCheck;
 import io.hotshard.server.warmup.WarmUps;
 import io.hotshard.storage.Prefaulter;
 import io.hotshard.storage.results.EncodingBuffers;
@@ -97,7 +97,9 @@ public final class Server implements AutoCloseable {
         NodeConfig config = directory.readConfig();
         ApplicationCode initialApplication = loadApplication(directory, config);
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
-        Path dataPath = dataOverride != null ? dataOverride.toAbsolutePath() : directory.path().resolve(config.dataDirectory());
+        Path dataPath = dataOverride != null
+                ? dataOverride.toAbsolutePath()
+                : directory.path().resolve(config.dataDirectory());
         boolean hasRunningPeer = StartupVersionCheck.checkRelease(dataPath, config, tls);
         Path marker = directory.sharedNodeId() == null
                 ? directory.getFirstStartMarker()
@@ -130,7 +132,8 @@ public final class Server implements AutoCloseable {
                 "nodeId={} listens on {} and {}, with release {}",
                 config.nodeId(),
                 config.getAddress().formatAddress(),
-                config.getAddress().formatHttpUrl(tls != null), ReleaseName.CURRENT);
+                config.getAddress().formatHttpUrl(tls != null),
+                ReleaseName.CURRENT);
         warnOfLoweredLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
         return server;
     }

@@ -13,7 +13,6 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.HotshardClient;
-import io.hotshard.protocol.Frames;
 import io.hotshard.server.config.ClusterSettings;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.NodeDirectory;

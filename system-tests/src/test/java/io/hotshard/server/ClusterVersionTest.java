@@ -64,7 +64,9 @@ final class ClusterVersionTest {
         cluster.startAllNodes().fundWallets();
         cluster.stopNode(2);
         assertContains("nodes [2] are unreachable", runCommand(1, "upgrade", "finalize"));
-        assertContains("\"unreachableNodeIds\":[2]", runCommand(0, "upgrade", "status", "--json").replaceAll("\\s", ""));
+        assertContains(
+                "\"unreachableNodeIds\":[2]",
+                runCommand(0, "upgrade", "status", "--json").replaceAll("\\s", ""));
         assertTrue(hasMarker(0, OLDEST));
 
         cluster.startAllNodes();
@@ -73,7 +75,9 @@ final class ClusterVersionTest {
         assertContains("is already " + LATEST, runCommand(0, "upgrade", "finalize"));
         for (int version : List.of(OLDEST, LATEST + 1)) {
             Command change = new Command.PutSetting(
-                    FinalizedVersion.SETTING_NAME, FinalizedVersion.encodeVersion(version), Command.PutSetting.ANY_VERSION);
+                    FinalizedVersion.SETTING_NAME,
+                    FinalizedVersion.encodeVersion(version),
+                    Command.PutSetting.ANY_VERSION);
             assertContains(
                     "clusterVersion=" + version,
                     assertThrows(IOException.class, () -> cluster.admin.submitCommand(change))
@@ -113,7 +117,8 @@ final class ClusterVersionTest {
     @Test
     void stopsAtPeerThatIsFinalizedToUnsupportedVersion() throws Exception {
         cluster.startNode(0);
-        connectPeer(MOCK_NODE_ID, new ClusterVersions(LATEST, LATEST + 1, LATEST + 1)).close();
+        connectPeer(MOCK_NODE_ID, new ClusterVersions(LATEST, LATEST + 1, LATEST + 1))
+                .close();
 
         assertContains(
                 "has cluster version " + (LATEST + 1),
@@ -135,14 +140,17 @@ final class ClusterVersionTest {
     void admitsClientOfNextReleaseAndRefusesLaterOne() throws IOException {
         cluster.startNode(0);
         try (FrameSocket client = new FrameSocket(cluster.file)) {
-            byte[] hello = createHello(Frames.NO_NODE, cluster.file.token(), new ClusterVersions(LATEST, LATEST + 1, OLDEST));
+            byte[] hello =
+                    createHello(Frames.NO_NODE, cluster.file.token(), new ClusterVersions(LATEST, LATEST + 1, OLDEST));
             // A later release can append fields.
             client.sendFrame(Arrays.copyOf(hello, hello.length + Long.BYTES));
             assertEquals(FrameType.DIRECTORY, Frames.getType(client.receiveFrame()));
         }
         try (FrameSocket client = new FrameSocket(cluster.file)) {
-            client.sendFrame(createHello(Frames.NO_NODE, cluster.file.token(), new ClusterVersions(LATEST + 1, LATEST + 2, OLDEST)));
-            client.assertClosedWithError(ErrorCode.INVALID_ARGUMENT, "the client supports cluster versions " + (LATEST + 1));
+            client.sendFrame(createHello(
+                    Frames.NO_NODE, cluster.file.token(), new ClusterVersions(LATEST + 1, LATEST + 2, OLDEST)));
+            client.assertClosedWithError(
+                    ErrorCode.INVALID_ARGUMENT, "the client supports cluster versions " + (LATEST + 1));
         }
     }
 
@@ -150,7 +158,10 @@ final class ClusterVersionTest {
     void refusesToConvertDataWhileReleaseWithoutClusterVersionsRuns() throws IOException {
         ByteWriter refusal = new ByteWriter();
         Frames.writeHeader(refusal, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
-        new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, "malformed frame: protocol version=4 is not the supported version=3")
+        new CallError(
+                        ErrorCode.INVALID_ARGUMENT,
+                        Outcome.NOT_APPLIED,
+                        "malformed frame: protocol version=4 is not the supported version=3")
                 .encode(refusal);
         int port = cluster.getNodeDirectory(1).readConfig().getAddress().port();
         try (ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
@@ -173,13 +184,15 @@ final class ClusterVersionTest {
     /** Returns once node 0 has answered the HELLO. */
     private FrameSocket connectPeer(int nodeId, ClusterVersions versions) throws IOException {
         FrameSocket socket = new FrameSocket(cluster.file);
-        socket.sendFrame(createHello(nodeId, cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret(), versions));
+        socket.sendFrame(createHello(
+                nodeId, cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret(), versions));
         assertEquals(FrameType.HELLO, Frames.getType(socket.receiveFrame()));
         return socket;
     }
 
     private byte[] createHello(int nodeId, String token, ClusterVersions versions) {
-        return new Hello(new NodeIdentity(cluster.file.clusterId(), 0), nodeId, 1, false, token, versions).encodeFrame();
+        return new Hello(new NodeIdentity(cluster.file.clusterId(), 0), nodeId, 1, false, token, versions)
+                .encodeFrame();
     }
 
     private static byte[] createAnnouncement(ClusterVersions versions) {

@@ -1,17 +1,17 @@
 package io.hotshard.testkit;
 
-import io.hotshard.cluster.directory.FinalizedVersion;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.Arrays;

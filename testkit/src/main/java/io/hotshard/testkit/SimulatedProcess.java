@@ -1,8 +1,8 @@
 package io.hotshard.testkit;
 
-import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.NodeOptions;

@@ -1,13 +1,12 @@
 package io.hotshard.bench.check;
 
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import io.hotshard.bench.check.Caller.Transport;
 import io.hotshard.cli.ClusterFileOption;
 import io.hotshard.cli.Subcommand;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -107,7 +107,8 @@ public final class CheckCommand implements Subcommand {
                             names = "--stop-file",
                             paramLabel = "FILE",
                             description = "Ends the load before its duration, once this file exists.")
-                    @Nullable Path stopFile,
+                    @Nullable
+                    Path stopFile,
             @Option(
                             names = "--concurrency",
                             paramLabel = "N",

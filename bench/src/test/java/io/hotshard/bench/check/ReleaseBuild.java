@@ -35,7 +35,9 @@ record ReleaseBuild(String classPath) {
                 source,
                 range.replaceFirst("SUPPORTED = new ClusterVersions(%d, %d, %d);"
                         .formatted(oldestVersion, latestVersion, ClusterVersions.SUPPORTED.active())));
-        String[] arguments = {"-proc:none", "-cp", CURRENT.classPath, "-d", outputDirectory.toString(), source.toString()};
+        String[] arguments = {
+            "-proc:none", "-cp", CURRENT.classPath, "-d", outputDirectory.toString(), source.toString()
+        };
         assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments));
         return new ReleaseBuild(outputDirectory + File.pathSeparator + CURRENT.classPath);
     }

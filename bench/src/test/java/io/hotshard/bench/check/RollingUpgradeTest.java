@@ -152,12 +152,19 @@ class RollingUpgradeTest {
                         || !nodesById.values().stream().allMatch(Process::isAlive),
                 TIMEOUT);
         assertTrue(
-                nodesById.values().stream().allMatch(Process::isAlive), Files.readString(directory.resolve("nodes.log")));
+                nodesById.values().stream().allMatch(Process::isAlive),
+                Files.readString(directory.resolve("nodes.log")));
     }
 
     private void assertStartRefused(ReleaseBuild release, int nodeId, String expectedText) throws Exception {
         List<String> filesBefore = describeFiles(getDataPath(nodeId));
-        assertOutput(release, PERMANENT_FAILURE, expectedText, "server", "--config", getNodePath(nodeId).toString());
+        assertOutput(
+                release,
+                PERMANENT_FAILURE,
+                expectedText,
+                "server",
+                "--config",
+                getNodePath(nodeId).toString());
         assertEquals(filesBefore, describeFiles(getDataPath(nodeId)));
     }
 
@@ -171,7 +178,8 @@ class RollingUpgradeTest {
     }
 
     private Process startServer(ReleaseBuild release, int nodeId, Path logFile) throws IOException {
-        return startCommand(release, logFile, "server", "--config", getNodePath(nodeId).toString());
+        return startCommand(
+                release, logFile, "server", "--config", getNodePath(nodeId).toString());
     }
 
     private Process startCommand(ReleaseBuild release, Path logFile, String... arguments) throws IOException {

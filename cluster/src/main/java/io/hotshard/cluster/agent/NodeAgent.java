@@ -1,6 +1,5 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.cluster.tree.ControlMessage.CompressedUpdate;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardEnvironment;
@@ -16,6 +15,7 @@ import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
+import io.hotshard.cluster.tree.ControlMessage.CompressedUpdate;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.cluster.tree.ControlMessage.LostRecords;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
@@ -302,7 +302,9 @@ public final class NodeAgent {
 
     private void handleUpdate(int senderNodeId, Update update) {
         if (!tryApplyUpdate(senderNodeId, update)) {
-            environment.network().sendFrame(senderNodeId, new UpdateRequest(ClusterState.INITIAL_VERSION).encodeFrame());
+            environment
+                    .network()
+                    .sendFrame(senderNodeId, new UpdateRequest(ClusterState.INITIAL_VERSION).encodeFrame());
         }
     }
 

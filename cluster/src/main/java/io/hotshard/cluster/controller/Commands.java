@@ -1,9 +1,9 @@
 package io.hotshard.cluster.controller;
 
-import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.PartitionRate;

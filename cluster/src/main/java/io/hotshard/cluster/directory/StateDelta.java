@@ -1,24 +1,24 @@
 package io.hotshard.cluster.directory;
 
-import java.util.zip.InflaterInputStream;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.Deflater;
-import java.io.UncheckedIOException;
-import java.io.OutputStream;
-import java.io.InputStream;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
-import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.Codecs;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.directory.legacy.Format1State;
+import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.Frames;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * At least the records that changed after baseVersion, as they are at version. Records are never deleted, so a delta
@@ -68,7 +68,11 @@ public record StateDelta(
     public static StateDelta decodeBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         int format = reader.readByte();
-        UnsupportedFormatException.checkVersion("the cluster state", format, VERSION_WITHOUT_ARBITERS, selectFormat(ClusterVersions.SUPPORTED.latest()));
+        UnsupportedFormatException.checkVersion(
+                "the cluster state",
+                format,
+                VERSION_WITHOUT_ARBITERS,
+                selectFormat(ClusterVersions.SUPPORTED.latest()));
         return switch (format) {
             case COMPRESSED_FORMAT_VERSION -> CODEC.decode(new ByteReader(inflateContent(bytes)));
             case FORMAT_VERSION -> CODEC.decode(reader);

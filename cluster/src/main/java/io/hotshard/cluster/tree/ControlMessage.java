@@ -1,6 +1,5 @@
 package io.hotshard.cluster.tree;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.cluster.directory.ClusterState;
@@ -8,6 +7,7 @@ import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.CommitPoint;

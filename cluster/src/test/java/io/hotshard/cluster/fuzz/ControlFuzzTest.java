@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.Placement;
@@ -28,6 +27,7 @@ import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.cluster.tree.Summary;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.CommitPoint;
@@ -104,7 +104,12 @@ final class ControlFuzzTest {
                                 List.of(new SettingRecord("name", 2, VALUE, false))),
                         0),
                 new ControlMessage.CompressedUpdate(
-                        new StateDelta(ClusterState.INITIAL_VERSION, 2, List.of(createNode(NODE_COUNT)), List.of(changedShard), List.of())
+                        new StateDelta(
+                                        ClusterState.INITIAL_VERSION,
+                                        2,
+                                        List.of(createNode(NODE_COUNT)),
+                                        List.of(changedShard),
+                                        List.of())
                                 .encodeBytes(ClusterVersions.V2),
                         0),
                 new ControlMessage.UpdateRequest(0),
@@ -219,13 +224,13 @@ final class ControlFuzzTest {
             return new RetransmissionRates();
         }
 
-    @Override
-    public int getClusterVersion() {
-        return ClusterVersions.SUPPORTED.latest();
-    }
+        @Override
+        public int getClusterVersion() {
+            return ClusterVersions.SUPPORTED.latest();
+        }
 
-    @Override
-    public int measureBusyPercent() {
+        @Override
+        public int measureBusyPercent() {
             return 0;
         }
     }

@@ -1,9 +1,9 @@
 package io.hotshard.server.admin;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
+import io.hotshard.protocol.ClusterVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

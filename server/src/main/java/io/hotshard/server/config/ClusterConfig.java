@@ -1,11 +1,11 @@
 package io.hotshard.server.config;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.ReplicaLayout;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.replication.ReplicaOptions;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +66,8 @@ public record ClusterConfig(
                     + " in each list; restore replicaLayout from another node");
         }
         if (initialVersion != null && initialVersion < ClusterVersions.V1) {
-            throw new ConfigurationException("initialVersion=" + initialVersion + " must be at least " + ClusterVersions.V1);
+            throw new ConfigurationException(
+                    "initialVersion=" + initialVersion + " must be at least " + ClusterVersions.V1);
         }
         requireDistinctPorts(nodes);
         nodes = List.copyOf(nodes);
@@ -83,14 +84,23 @@ public record ClusterConfig(
                         transport,
                         nodes,
                         0,
-                        null, ClusterVersions.SUPPORTED.latest())
+                        null,
+                        ClusterVersions.SUPPORTED.latest())
                 .withScatteredReplicas();
     }
 
     private ClusterConfig withScatteredReplicas() {
         ReplicaLayout layout = ReplicaLayout.createScattered(createNodeRecords(), replicaCount);
         return new ClusterConfig(
-                id, creationTimeMs, shardCount, replicaCount, transport, nodes, reservedNodeCount, layout, initialVersion);
+                id,
+                creationTimeMs,
+                shardCount,
+                replicaCount,
+                transport,
+                nodes,
+                reservedNodeCount,
+                layout,
+                initialVersion);
     }
 
     public ClusterConfig withReservedNodes(List<NodeAddress> reservedNodes) {
@@ -102,7 +112,8 @@ public record ClusterConfig(
                 transport,
                 Stream.concat(nodes.stream(), reservedNodes.stream()).toList(),
                 reservedNodeCount + reservedNodes.size(),
-                replicaLayout, initialVersion);
+                replicaLayout,
+                initialVersion);
     }
 
     /**

@@ -48,7 +48,8 @@ public record ClusterInitializer(
         return ClusterFile.readFile(directory.resolve(CLUSTER_FILE_NAME));
     }
 
-    private void writeFiles(Path directory, List<NodeConfig> configs, Credentials credentials, boolean isShared) throws IOException {
+    private void writeFiles(Path directory, List<NodeConfig> configs, Credentials credentials, boolean isShared)
+            throws IOException {
         // A concurrent command can have filled it.
         ConfigFiles.createEmptyDirectory(directory);
         if (isShared) {

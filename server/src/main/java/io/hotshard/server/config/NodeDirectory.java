@@ -1,15 +1,15 @@
 package io.hotshard.server.config;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one node's configuration directory.
@@ -104,7 +104,8 @@ public record NodeDirectory(Path path, @Nullable Integer sharedNodeId) {
         if (Files.exists(getAddressFile())) {
             json.set("address", ConfigFiles.convertToTree(ConfigFiles.readJson(getAddressFile(), NodeAddress.class)));
         }
-        return ConfigFiles.parseJson(getConfigFile(), json.toString().getBytes(StandardCharsets.UTF_8), NodeConfig.class);
+        return ConfigFiles.parseJson(
+                getConfigFile(), json.toString().getBytes(StandardCharsets.UTF_8), NodeConfig.class);
     }
 
     /** Keeps an existing node.json that nodes share, since the operator can have edited it. */
@@ -114,7 +115,8 @@ public record NodeDirectory(Path path, @Nullable Integer sharedNodeId) {
         } else if (config.address() != null) {
             ConfigFiles.writeJson(getAddressFile(), config.address());
         } else if (!Files.exists(getConfigFile())) {
-            ConfigFiles.writeJson(getConfigFile(), ConfigFiles.convertToTree(config).without(NODE_ID_KEY));
+            ConfigFiles.writeJson(
+                    getConfigFile(), ConfigFiles.convertToTree(config).without(NODE_ID_KEY));
         }
     }
 

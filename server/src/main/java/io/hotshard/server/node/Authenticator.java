@@ -1,7 +1,5 @@
 package io.hotshard.server.node;
 
-import io.hotshard.server.ReleaseName;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -10,10 +8,12 @@ import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.ReleaseName;
 import io.hotshard.server.access.FrameFilter;
 import io.hotshard.server.access.Token;
 import io.hotshard.server.access.TokenAuthority;
@@ -150,11 +150,14 @@ final class Authenticator {
 
         private void admitPeer(Hello hello) {
             if (secretProof.isValidRequest(hello)) {
-                connection.sendFrame(secretProof.createResponse(hello, peers.getProcess().getVersions()).encodeFrame());
+                connection.sendFrame(secretProof
+                        .createResponse(hello, peers.getProcess().getVersions())
+                        .encodeFrame());
             } else if (!credentials.isNodeSecret(hello.token())) {
                 connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the node secret is not that of this cluster");
             } else if (hello.probe()) {
-                connection.sendFrame(peers.getProcess().createHello(hello.nodeId(), true).encodeFrame());
+                connection.sendFrame(
+                        peers.getProcess().createHello(hello.nodeId(), true).encodeFrame());
             } else if (!peers.isPeerNodeId(hello.nodeId())) {
                 connection.closeWithError(ErrorCode.INVALID_ARGUMENT, "nodeId=" + hello.nodeId() + " is not a peer");
             } else {

@@ -1,11 +1,9 @@
 package io.hotshard.server.node;
 
-import java.util.OptionalInt;
-import java.util.Objects;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeConfig;
@@ -20,6 +18,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final Pattern OWNER_FILE_NAME = Pattern.compile("owner-v([0-9]{1,9})-(.*)");
     /** Excludes the entries of other programs, such as the lost+found of a mount point. */
-    private static final String NODE_ENTRY_GLOB = "{lock,joined-empty,owner-*,cluster-version-*,shard-*,agent,application,warm-up}";
+    private static final String NODE_ENTRY_GLOB =
+            "{lock,joined-empty,owner-*,cluster-version-*,shard-*,agent,application,warm-up}";
 
     private static final String JOINED_EMPTY_FILE_NAME = "joined-empty";
     private static final String UNFINISHED_FORMAT_FILE_NAME = "format.unfinished";

@@ -1,6 +1,5 @@
 package io.hotshard.server.node;
 
-import org.jspecify.annotations.Nullable;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.protocol.CallError;
@@ -8,6 +7,7 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.netty.channel.ChannelHandlerContext;
+import org.jspecify.annotations.Nullable;
 
 /** Waits for the answer to the HELLO on a connection that this node dialed. */
 final class DialHandler extends FrameHandler {
@@ -23,11 +23,7 @@ final class DialHandler extends FrameHandler {
     private final PeerDialer.Callbacks callbacks;
     private boolean finished;
 
-    DialHandler(
-            Connection connection,
-            Runnable onDuplicate,
-            AnswerCheck answerCheck,
-            PeerDialer.Callbacks callbacks) {
+    DialHandler(Connection connection, Runnable onDuplicate, AnswerCheck answerCheck, PeerDialer.Callbacks callbacks) {
         super(connection);
         this.onDuplicate = onDuplicate;
         this.answerCheck = answerCheck;

@@ -1,12 +1,12 @@
 package io.hotshard.server.node;
 
-import java.util.function.Consumer;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.config.NodeConfig;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * This run of a node. Several processes can have a node's configuration, and only the one that answers at the node's
@@ -25,7 +25,11 @@ final class LocalProcess {
         this(config, ClusterVersions.V1, _ -> {}, _ -> {});
     }
 
-    LocalProcess(NodeConfig config, int clusterVersion, ActiveVersion.Store versionStore, Consumer<ClusterVersions> announcer) {
+    LocalProcess(
+            NodeConfig config,
+            int clusterVersion,
+            ActiveVersion.Store versionStore,
+            Consumer<ClusterVersions> announcer) {
         this.config = config;
         this.activeVersion = new ActiveVersion(clusterVersion, versionStore, announcer, fatalError::complete);
     }
@@ -45,11 +49,7 @@ final class LocalProcess {
     Hello createHello(int targetNodeId, boolean probe) {
         NodeIdentity target = new NodeIdentity(config.cluster().id(), targetNodeId);
         return new Hello(
-                        target,
-                        config.nodeId(),
-                        processId,
-                        probe,
-                        config.credentials().getNodeSecret(), getVersions());
+                target, config.nodeId(), processId, probe, config.credentials().getNodeSecret(), getVersions());
     }
 
     CompletableFuture<String> getFatalError() {

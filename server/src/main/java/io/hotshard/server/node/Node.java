@@ -1,6 +1,5 @@
 package io.hotshard.server.node;
 
-import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -14,6 +13,7 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
@@ -124,7 +124,8 @@ public final class Node implements AutoCloseable {
         node.runtime.addSettingListener(TokenList.SETTING_NAME, (_, onApplied) -> onApplied.run());
         node.runtime.addSettingListener(
                 FinalizedVersion.SETTING_NAME,
-                (_, onApplied) -> node.peers.raiseVersion(FinalizedVersion.readVersion(node.getClusterState()), onApplied));
+                (_, onApplied) ->
+                        node.peers.raiseVersion(FinalizedVersion.readVersion(node.getClusterState()), onApplied));
         node.runtime.startAgent();
         return node;
     }

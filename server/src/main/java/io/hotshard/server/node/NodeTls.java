@@ -65,7 +65,8 @@ public final class NodeTls {
         byte[] signature = signer.sign();
         signer.initVerify(publicKey);
         if (!signer.verify(signature)) {
-            throw new GeneralSecurityException(directory.getPrivateKeyFile().getFileName() + " is not the key of " + directory.getCertificateFile().getFileName());
+            throw new GeneralSecurityException(directory.getPrivateKeyFile().getFileName() + " is not the key of "
+                    + directory.getCertificateFile().getFileName());
         }
     }
 
@@ -75,7 +76,10 @@ public final class NodeTls {
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw directory.createKeyError(
                     "cluster.transport",
-                    "TLS needs the PEM files ca.crt, " + directory.getCertificateFile().getFileName() + " and " + directory.getPrivateKeyFile().getFileName() + " beside this file; restore them (" + e + ")");
+                    "TLS needs the PEM files ca.crt, "
+                            + directory.getCertificateFile().getFileName() + " and "
+                            + directory.getPrivateKeyFile().getFileName() + " beside this file; restore them (" + e
+                            + ")");
         }
     }
 

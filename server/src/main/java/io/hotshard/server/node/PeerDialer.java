@@ -1,6 +1,5 @@
 package io.hotshard.server.node;
 
-import java.util.function.BiConsumer;
 import io.hotshard.client.net.Transports;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Hello;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +121,8 @@ final class PeerDialer {
             return null;
         }
         // A version is announced only on established connections.
-        if (process.getVersions().active() > Math.max(sent.versions().active(), answer.versions().active())) {
+        if (process.getVersions().active()
+                > Math.max(sent.versions().active(), answer.versions().active())) {
             return "the cluster version changed during the handshake";
         }
         return process.getActiveVersion().tryAdoptPeerVersion(answer.nodeId(), answer.versions());

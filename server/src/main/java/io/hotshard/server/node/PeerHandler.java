@@ -1,10 +1,10 @@
 package io.hotshard.server.node;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.transport.KeepAliveMonitor;

@@ -1,10 +1,10 @@
 package io.hotshard.server.node;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.node.DoublingDelay;
 import io.hotshard.cluster.node.DroppedFrames.Reason;
 import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;

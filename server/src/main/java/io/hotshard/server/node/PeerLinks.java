@@ -1,9 +1,7 @@
 package io.hotshard.server.node;
 
-import java.io.UncheckedIOException;
-import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
@@ -15,6 +13,7 @@ import io.hotshard.cluster.node.NodeTransport;
 import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
@@ -25,6 +24,7 @@ import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayAssignment;
 import io.hotshard.transport.relay.RelayHost;
 import io.netty.channel.socket.SocketChannel;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,14 @@ final class PeerLinks implements NodeTransport {
 
     private volatile @Nullable Attachment attachment;
 
-    PeerLinks(String nodeName, NodeConfig config, @Nullable NodeTls tls, NodeLoops loops, InjectedFaults faults, int clusterVersion, ActiveVersion.Store versionStore) {
+    PeerLinks(
+            String nodeName,
+            NodeConfig config,
+            @Nullable NodeTls tls,
+            NodeLoops loops,
+            InjectedFaults faults,
+            int clusterVersion,
+            ActiveVersion.Store versionStore) {
         this.nodeId = config.nodeId();
         this.process = new LocalProcess(config, clusterVersion, versionStore, this::announceVersion);
         this.loop = loops.getPeerLoop();

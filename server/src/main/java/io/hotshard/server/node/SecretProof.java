@@ -33,7 +33,8 @@ final class SecretProof {
     }
 
     boolean isValidRequest(Hello hello) {
-        return matchesHello(hello, createHello(Role.REQUEST, hello.nodeId(), config.nodeId(), hello.processId(), hello.versions()));
+        return matchesHello(
+                hello, createHello(Role.REQUEST, hello.nodeId(), config.nodeId(), hello.processId(), hello.versions()));
     }
 
     Hello createResponse(Hello request, ClusterVersions versions) {
@@ -56,6 +57,7 @@ final class SecretProof {
                 senderNodeId,
                 challenge,
                 true,
-                Credentials.computeCode(config.credentials().getNodeSecret(), message), versions);
+                Credentials.computeCode(config.credentials().getNodeSecret(), message),
+                versions);
     }
 }

@@ -1,8 +1,7 @@
 package io.hotshard.server.node;
 
-import io.hotshard.protocol.Hello;
-import java.util.function.BooleanSupplier;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
 import io.hotshard.server.ReleaseName;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,8 @@ public final class StartupVersionCheck {
 
     private void handleAnswer(String peerName, Hello answer) {
         outcome.complete(() -> {
-            IncompatibleReleaseException.checkVersion(peerName, Math.max(ownVersion, answer.versions().active()));
+            IncompatibleReleaseException.checkVersion(
+                    peerName, Math.max(ownVersion, answer.versions().active()));
             return true;
         });
     }

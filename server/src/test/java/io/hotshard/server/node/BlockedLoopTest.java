@@ -2,7 +2,6 @@ package io.hotshard.server.node;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.node.DroppedFrames;
@@ -12,6 +11,7 @@ import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.server.config.ClusterConfig;
@@ -39,7 +39,8 @@ final class BlockedLoopTest {
     private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
     private final MemoryBudget budget = MemoryBudget.createDefault();
     private final FrameRouter router = new FrameRouter(0, budget.getHeap(), (_, _, _) -> {}, (_, _) -> {});
-    private final PeerLinks peers = new PeerLinks("test", createConfig(), null, loops, new InjectedFaults(), ClusterVersions.V1, _ -> {});
+    private final PeerLinks peers =
+            new PeerLinks("test", createConfig(), null, loops, new InjectedFaults(), ClusterVersions.V1, _ -> {});
     private final FrameDispatcher dispatcher = new FrameDispatcher(
             0,
             RelayRouter.DEFAULT_FRAMES_PER_SECOND,

@@ -1,0 +1,57 @@
+# Rolling upgrades
+
+## Problem
+An upgrade stopped all nodes and Java clients, and going back lost the writes since. Three incompatible releases all printed `0.1.0-SNAPSHOT`.
+A new release that was started on one node of a running cluster marked that node's directory first, and only then failed to connect, so neither release could use the node.
+
+## Design
+Installing a release and activating its formats are separate steps. A release supports two **cluster versions**, and each node has an **active** one, which never decreases.
+
+| Where the version is | Why |
+|---|---|
+| A directory setting (`FinalizedVersion`) | The commit point of `upgrade finalize`. The controller refuses a lower or unsupported value, which would stop every node. |
+| A file name in the data directory (`VersionMarker`) | An older release refuses the directory before it opens anything. A rename works on a full disk. |
+| `HELLO`, with the supported range | An emptied or restored node learns it before its first frame, and a `recover` that loses the setting lowers nothing. |
+| A `CLUSTER_VERSION` frame | The setting reaches nodes at different times, so a follower could otherwise get a new format before it has marked its directory. |
+| `cluster.initialVersion` in `node.json` | A new cluster starts at the latest version without a commit. |
+
+⚠ A node stores a version, announces it on every connection, and only then uses it (`ActiveVersion`). Connections are ordered and each forwarding node does the same, so no
+frame overtakes its version. A dial during which the version rose is repeated, because no announcement covered it.
+
+⚠ A node announces only a version that the cluster has established, even if its release no longer supports that one. My first draft announced the release's oldest version instead. One
+host with a skipped release would then have finalized the cluster, and stopped all nodes of the older release.
+
+Before it opens its directory, a node asks up to five initial nodes for their version (`StartupVersionCheck`). It uses the probe that sends no secret, because a removed node's address can have another owner.
+The same probe recognizes the refusal of a release before 0.4.0, and then converts nothing.
+
+A client stores nothing, so a node admits it if their ranges overlap, whichever version is active.
+
+## Options
+These were reasoned, not built.
+
+| Option | Verdict |
+|---|---|
+| Finalize in two phases, the first of which marks all directories | A node that is cut off from the controller but not from a leader misses the first phase, so the connection needs the check anyway |
+| No setting; the command tells one node, and the version spreads | A node that is cut off could hold the only copy during a rollback, and stop the whole cluster on its return |
+| Finalize while a node is down | Safe, since that node exits if it is too old. But then a whole zone could be unable to start just when it is needed. `remove-node` is the explicit way. |
+| Raise the layout and protocol numbers instead of adding one | The earlier releases compare them for equality, so they only serve to lock those out. Both stay at 4. |
+| Store the version on another thread | The frames behind the announcement would have to wait. The peer loop syncs one directory once in each upgrade instead. |
+
+## The format behind version 2
+The complete cluster state is compressed, in each node's cache and in the frame that an emptied or added node gets. So one stored and one wire format depend on the version. A new log batch format would have exercised
+more readers, but no change to it was worth its cost on the request path. The state that commands fetch over HTTP stays uncompressed, so an older command works after finalization.
+
+## Tests
+A second checkout in CI would double the build, and would need compatibility code for every change of the wire format before the release. `RollingUpgradeTest` instead compiles one class with another range of versions,
+and puts it first on the class path. The decoders derive their formats from that range, so the older side really refuses version 2. A system property would have done the same, but would be a test switch in production.
+It cannot find a format change that lacks a version. Only a run against the previous release's archive can.
+
+The simulated operator finalizes at random times. The simulator has no sockets, so `ClusterVersionTest` covers the handshake and the announcement.
+
+## Rules for the next release
+1. At the first change of a format or protocol rule, add `V3`, support 2 to 3, and remove the code that writes `V1`. Stored formats keep their readers.
+2. Branch on `NodeHost.getClusterVersion()`. Write nothing new before, not even a key of `node.json`, a setting's name or a token scope.
+3. `HELLO` and the JSON of the admin routes can only gain trailing or optional fields.
+4. Send a client a new frame only if its `HELLO` supports it. Relays forward clients' frames, so a new client frame also needs the active version.
+5. Backups and archives are written by the command, which is upgraded before finalization. They too must keep the old format until then, or a rollback could not read them.
+6. A directory that is marked 1 is refused by a release that supports 2 to 3. To open it after a full stop, that release needs an explicit conversion step, which does not exist yet.
