@@ -54,6 +54,7 @@ public final class Main {
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
+            PrepareStopCommand.class,
             RenewCertificatesCommand.class,
             ResetExpiryFloorCommand.class,
             RecoverCommand.class);

@@ -68,6 +68,16 @@ final class ZoneStatusTest {
         cluster.waitForStatus(status -> status.operations().isEmpty());
     }
 
+    @Test
+    void preparesAStopOnlyIfTheShardsCanDoWithoutTheNode() throws IOException {
+        cluster.waitForStatus(status -> status.verdict().health() == Health.HEALTHY);
+        runCommand(0, "prepare-stop --node=2");
+        runCommand(1, "prepare-stop --node=9");
+
+        cluster.stopNode(2);
+        runCommand(1, "prepare-stop --node=0 --timeout=1");
+    }
+
     private void addNodeInThirdZone() throws IOException {
         cluster.admin.submitCommand(new Command.AddNode(
                 NodeAddress.parseAddress("localhost:" + (basePort + 6) + "/c").createRecord(3, false, false)));

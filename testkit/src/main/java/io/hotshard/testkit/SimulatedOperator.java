@@ -251,6 +251,11 @@ final class SimulatedOperator {
                 .map(other -> cluster.getNodes().get(other.nodeId()))
                 .toList();
         lostNodes.forEach(lostNode -> lostNode.crashProcess(true));
+        events.schedule(events.drawDurationNs(200, 5000), () -> {
+            if (!stopped) {
+                submitCommand(new Command.PrepareStop(pickNode().getNodeId()));
+            }
+        });
         scheduleRestart(() -> lostNodes.forEach(SimulatedNode::startProcess), events.drawDurationNs(200, 5000));
     }
 

@@ -11,8 +11,10 @@ import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
+import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
@@ -80,6 +82,34 @@ final class ArbiterScenarioTest {
                         node.getHost(initial.shardId()).getFiles().copyFiles().isEmpty());
             }
         }
+    }
+
+    @Test
+    void servesWithoutANodeWhoseStopWasPreparedAndSpreadsTheReplicasAgain() {
+        int nodeId = listSurvivorNodeIds().getFirst();
+        List<ShardRecord> otherShards = test.getState().getDataShards().stream()
+                .filter(other -> !other.getDataNodeIds().contains(nodeId))
+                .toList();
+        assertNull(test.runCommand(nodeId, new Command.PrepareStop(nodeId)));
+        assertNull(test.runCommand(nodeId, new Command.PrepareStop(nodeId)));
+        test.waitForState(
+                state -> state.getShards().stream()
+                        .allMatch(each -> each.replicas().isStable()),
+                30_000);
+        otherShards.forEach(other -> assertEquals(other, test.getState().getShard(other.shardId())));
+
+        test.getNode(nodeId).crashProcess(true);
+        assertServesAllRows();
+
+        restartNodes(List.of(nodeId));
+        restartNodes(LOST_NODE_IDS);
+        test.waitForState(
+                state -> state.getShards().stream()
+                        .allMatch(each -> new ZoneSpread(state, each.getDataNodeIds())
+                                .findCriticalZone()
+                                .isEmpty()),
+                120_000);
+        assertServesAllRows();
     }
 
     @Test

@@ -19,7 +19,8 @@ public sealed interface Command {
             AddShard.class,
             CancelRemoval.class,
             IsolateOnNodes.class,
-            IsolatePartitions.class));
+            IsolatePartitions.class,
+            PrepareStop.class));
 
     /** Adds node, whose ID must be the next unused one. */
     record AddNode(NodeRecord node) implements Command {}
@@ -29,6 +30,9 @@ public sealed interface Command {
 
     /** Keeps a node whose removal has not finished. The replicas that are leaving it still do. */
     record CancelRemoval(int nodeId) implements Command {}
+
+    /** Rebuilds at once, even during an outage, the lost replicas without which a node's shards could not commit while it is down. */
+    record PrepareStop(int nodeId) implements Command {}
 
     /** Gives a partition such as event:42 its own shard. */
     record Isolate(String partition) implements Command {}
@@ -69,7 +73,8 @@ public sealed interface Command {
         return this instanceof Isolate
                 || this instanceof IsolateOnNodes
                 || this instanceof IsolatePartitions
-                || this instanceof AddShard;
+                || this instanceof AddShard
+                || this instanceof PrepareStop;
     }
 
     default byte[] encodeBytes() {

@@ -40,6 +40,7 @@ final class Commands {
             case Command.AddNode(NodeRecord node) -> addNode(plan, node);
             case Command.RemoveNode(int nodeId) -> removeNode(view, plan, nodeId);
             case Command.CancelRemoval(int nodeId) -> cancelRemoval(plan, nodeId);
+            case Command.PrepareStop(int nodeId) -> RepairPolicy.prepareStop(view, plan, requireNode(plan, nodeId));
             case Command.Isolate(String partition) -> isolatePartition(view, plan, partition, List.of());
             case Command.IsolateOnNodes(String partition, List<Integer> nodeIds) ->
                 isolatePartition(view, plan, partition, nodeIds);

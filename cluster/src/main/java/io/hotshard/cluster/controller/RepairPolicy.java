@@ -70,6 +70,37 @@ final class RepairPolicy implements Policy {
         growDirectory(view, plan);
     }
 
+    /** Implements {@link Command.PrepareStop}. Throws IllegalArgumentException, and changes nothing, unless all repairs can start. */
+    static void prepareStop(ClusterView view, Plan plan, NodeRecord node) {
+        Plan trial = new Plan(plan.getState());
+        for (ShardRecord shard : plan.getState().getShardsOnNode(node.nodeId())) {
+            LeaderReport leader = view.findLeader(shard.shardId());
+            if (leader == null) {
+                throw new InsufficientNodesException(
+                        "shardId=" + shard.shardId() + " of nodeId=" + node.nodeId() + " has no leader",
+                        view.findUnresponsiveNodeIds(plan.getState()));
+            }
+            // An unreachable replica on a live node is probably opening, unless it has been demoted.
+            List<Integer> lostNodeIds = shard.getDataNodeIds().stream()
+                    .filter(nodeId -> nodeId != node.nodeId()
+                            && !leader.reachableNodeIds().contains(nodeId))
+                    .filter(nodeId -> !view.isLive(nodeId)
+                            || shard.replicas().demotedNodeIds().contains(nodeId))
+                    .toList();
+            boolean dependsOnNode = shard.getDataNodeIds().contains(node.nodeId())
+                    && !lostNodeIds.isEmpty()
+                    && lostNodeIds.size() >= (shard.getDataNodeIds().size() - 1) / 2;
+            if (dependsOnNode && !tryReplaceReplica(view, trial, shard, leader, lostNodeIds.getFirst(), _ -> true)) {
+                throw new InsufficientNodesException(
+                        "shardId=" + shard.shardId() + " needs nodeId=" + node.nodeId()
+                                + ", and no live machine without a replica or an arbiter of it has room for rowBytes="
+                                + leader.load().rowBytes() + "; add a node first",
+                        view.findUnresponsiveNodeIds(plan.getState()));
+            }
+        }
+        trial.getState().getShards().forEach(plan::putShard);
+    }
+
     /** A learner's own copy can have used its space, so its replacement must have room even after such a copy. */
     private void replaceFullReplica(ClusterView view, Plan plan, ShardRecord shard) {
         shard.getDataNodeIds().reversed().stream()
@@ -141,6 +172,22 @@ final class RepairPolicy implements Policy {
         if (leader == null || !canStartChange(view, plan.getState(), shard)) {
             return;
         }
+        if (!tryReplaceReplica(view, plan, shard, leader, oldNodeId, filter)
+                && !shard.replicas().listArbiterHostIds().isEmpty()
+                && !leader.reachableNodeIds().contains(oldNodeId)) {
+            findArbiterWithRoom(view, plan.getState(), shard)
+                    .ifPresent(nodeId -> arbiters.vacateNode(view, plan, shard, oldNodeId, nodeId));
+        }
+    }
+
+    /** Returns false if no node can take the replica. */
+    private static boolean tryReplaceReplica(
+            ClusterView view,
+            Plan plan,
+            ShardRecord shard,
+            LeaderReport leader,
+            int oldNodeId,
+            Predicate<NodeRecord> filter) {
         List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
         dataNodeIds.removeIf(nodeId -> nodeId == oldNodeId);
         boolean replacesLeader = shard.getDataNodeIds().getFirst() == oldNodeId;
@@ -156,13 +203,11 @@ final class RepairPolicy implements Policy {
         boolean directoryShrinks = shard.isDirectory()
                 && !plan.getState().getNode(oldNodeId).isActive()
                 && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
-        if (newNodeId.isPresent() || directoryShrinks) {
-            plan.putShard(shard.withDataNodes(dataNodeIds));
-        } else if (!shard.replicas().listArbiterHostIds().isEmpty()
-                && !leader.reachableNodeIds().contains(oldNodeId)) {
-            findArbiterWithRoom(view, plan.getState(), shard)
-                    .ifPresent(nodeId -> arbiters.vacateNode(view, plan, shard, oldNodeId, nodeId));
+        if (newNodeId.isEmpty() && !directoryShrinks) {
+            return false;
         }
+        plan.putShard(shard.withDataNodes(dataNodeIds));
+        return true;
     }
 
     /** In a small cluster, only the node of an arbiter can take the data. */

@@ -138,6 +138,18 @@ public final class AdminClient {
         return waitForState(state -> state.getVersion() >= version && isDone.test(state), timeout);
     }
 
+    /** Submits {@link Command.PrepareStop}, and returns once no shard depends on nodeId. timeout applies to the copies, and again to the status. */
+    public void prepareStop(int nodeId, Duration timeout) throws IOException {
+        runCommand(
+                new Command.PrepareStop(nodeId),
+                state -> state.getShardsOnNode(nodeId).stream()
+                        .allMatch(shard -> shard.replicas().leavingNodeIds().isEmpty()),
+                timeout);
+        waitForStatus(
+                status -> status.nodes().stream().allMatch(node -> node.nodeId() != nodeId || node.restartSafe()),
+                timeout);
+    }
+
     /**
      * Submits command, and returns once its partitions have moved to their shards, or at once after a dry run. Throws
      * IOException with the reason if the nodes cannot carry them, or if a partition has not arrived.
