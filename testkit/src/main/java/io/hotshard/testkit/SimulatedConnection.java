@@ -167,7 +167,7 @@ final class SimulatedConnection implements Connector.Connection {
         }
 
         void sendInOrder(Runnable action) {
-            deliveries.add(new Delivery(events.getMonotonicNs() + network.drawLatencyNs(), action));
+            deliveries.add(new Delivery(events.getMonotonicNs() + network.drawLatencyNs(sender, node), action));
             if (deliveries.size() == 1) {
                 scheduleDelivery();
             }

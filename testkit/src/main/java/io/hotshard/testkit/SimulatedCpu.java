@@ -1,8 +1,10 @@
 package io.hotshard.testkit;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -22,6 +24,9 @@ final class SimulatedCpu {
 
     private static final int MIN_STALL_MS = 10;
     private static final int MAX_STALL_MS = 100;
+
+    /** The hypervisor withholds the CPU once in a period of up to this length. */
+    private static final int MAX_STEAL_PERIOD_MS = 100;
 
     /** Totals since the machine was created. Frames and packets count both directions. */
     record Usage(long busyNs, long frameCount, long packetCount, long diskTaskCount) {
@@ -61,10 +66,13 @@ final class SimulatedCpu {
     private final Consumer<Runnable> process;
     private final RunQueue networkQueue = new RunQueue();
     private final RunQueue processQueue = new RunQueue();
+    private final Map<Object, TcpAcknowledgements> acknowledgementsBySocket = new HashMap<>();
     private CpuCosts costs = CpuCosts.NONE;
     private boolean limited;
+    private long acknowledgementNs;
+    private double stealFraction;
     private int costFactor = 1;
-    private int slowdown = 1;
+    private double slowdown = 1;
     private int previousSpeed = NOMINAL_SPEED;
     private long measurementEndNs = Long.MIN_VALUE;
     private boolean quantumScheduled;
@@ -90,22 +98,45 @@ final class SimulatedCpu {
         scheduleStall(random);
     }
 
+    /** From now on, charges costNs for each of the {@link TcpAcknowledgements}, and counts it as a packet. */
+    void setAcknowledgementCost(long costNs) {
+        acknowledgementNs = costNs;
+    }
+
+    /** Returns whether packets follow TCP, where the frames of one write also arrive together. */
+    boolean modelsTcp() {
+        return acknowledgementNs > 0;
+    }
+
+    /** Withholds the CPU for fraction of the time, which lowers its measured speed. A positive fraction must stay positive. */
+    void setSteal(double fraction, RandomGenerator random) {
+        if (stealFraction == 0) {
+            scheduleSteal(random);
+        }
+        startSpeedMeasurement();
+        stealFraction = fraction;
+    }
+
     /** Makes all work take factor times as long, without a change of the CPU's speed. */
     void setCostFactor(int factor) {
         costFactor = factor;
     }
 
     /** Divides the CPU's nominal speed by factor. */
-    void setSlowdown(int factor) {
+    void setSlowdown(double factor) {
         if (factor != slowdown) {
-            previousSpeed = getMeasuredSpeed();
-            measurementEndNs = events.getMonotonicNs() + SPEED_MEASUREMENT_NS;
+            startSpeedMeasurement();
             slowdown = factor;
         }
     }
 
     int getMeasuredSpeed() {
-        return events.getMonotonicNs() < measurementEndNs ? previousSpeed : NOMINAL_SPEED / slowdown;
+        return events.getMonotonicNs() < measurementEndNs ? previousSpeed : (int) (NOMINAL_SPEED * (1 - stealFraction) / slowdown);
+    }
+
+    private void startSpeedMeasurement() {
+        previousSpeed = getMeasuredSpeed();
+        measurementEndNs = events.getMonotonicNs() + SPEED_MEASUREMENT_NS;
     }
 
     /** Returns the true time as the machine sees it, which advances within a task as that is charged for its work. */
@@ -194,6 +225,9 @@ final class SimulatedCpu {
         if (!networkQueue.isEmpty() && (processQueue.isEmpty() || networkLeadNs <= 0)) {
             packetCount++;
             chargeTime(costs.packetNs());
+            if (modelsTcp()) {
+                chargeAcknowledgements(networkQueue.tasksByKey.firstEntry().getKey());
+            }
             networkLeadNs = processQueue.isEmpty() ? 0 : networkLeadNs + getTimeNs() - startNs;
             networkQueue.removeFirstTasks().forEach(Runnable::run);
         } else if (!processQueue.isEmpty()) {
@@ -203,15 +237,29 @@ final class SimulatedCpu {
         }
     }
 
+    private void chargeAcknowledgements(Object key) {
+        int acknowledgementCount = acknowledgementsBySocket
+                .computeIfAbsent(key instanceof Outbound(Object socket) ? socket : key, _ -> new TcpAcknowledgements())
+                .recordPacket(key instanceof Outbound, getTimeNs());
+        packetCount += acknowledgementCount;
+        chargeTime(acknowledgementCount * acknowledgementNs);
+    }
+
     private void chargeFrame(int frameBytes) {
         frameCount++;
         chargeTime(costs.frameNs() + frameBytes * costs.byteNs());
     }
 
     private void chargeTime(long costNs) {
-        long durationNs = costNs * costFactor * slowdown;
+        long durationNs = (long) (costNs * costFactor * slowdown);
         busyNs += durationNs;
         busyUntilNs = getTimeNs() + durationNs;
+    }
+
+    private void scheduleSteal(RandomGenerator random) {
+        long periodNs = EventQueue.drawDurationNs(random, MAX_STEAL_PERIOD_MS / 10.0, MAX_STEAL_PERIOD_MS);
+        busyUntilNs = getTimeNs() + (long) (stealFraction * periodNs);
+        events.schedule(periodNs, () -> scheduleSteal(random));
     }
 
     private void scheduleStall(RandomGenerator random) {

@@ -44,6 +44,8 @@ final class SimulatedNetwork {
         final Map<Integer, SimulatedNode> routesByNodeId = new HashMap<>();
 
         int partitionId;
+        long lastSendNs = Long.MIN_VALUE;
+        long lastLatencyNs;
     }
 
     private static final int MAX_FAULT_DELAY_MS = 2000;
@@ -159,6 +161,16 @@ final class SimulatedNetwork {
         return EventQueue.drawDurationNs(random, maxLatencyMs / 10, maxLatencyMs);
     }
 
+    /** If node models TCP, all frames that sender sends at one instant get the same latency. */
+    long drawLatencyNs(int sender, SimulatedNode node) {
+        Endpoint source = endpoints.get(sender);
+        if (source.lastSendNs != events.getMonotonicNs() || !node.getCpu().modelsTcp()) {
+            source.lastSendNs = events.getMonotonicNs();
+            source.lastLatencyNs = drawLatencyNs();
+        }
+        return source.lastLatencyNs;
+    }
+
     boolean refusesFrame(int senderNodeId, int receiverNodeId, byte[] frame) {
         return frameFilter.refusesFrame(senderNodeId, receiverNodeId, frame);
     }
@@ -215,7 +227,7 @@ final class SimulatedNetwork {
         long arrivalNs = endpoints
                 .get(sender.getEndpoint())
                 .lastArrivalNsByReceiver
-                .merge(receiver.getEndpoint(), nowNs + drawLatencyNs(), Math::max);
+                .merge(receiver.getEndpoint(), nowNs + drawLatencyNs(sender.getEndpoint(), receiver), Math::max);
         events.schedule(arrivalNs - nowNs, delivery);
     }
 

@@ -42,6 +42,9 @@ final class ScaleScenario implements AutoCloseable {
     /** Otherwise the load pauses while the controller works, which makes the test several times faster. */
     private static final boolean HAS_CONTINUOUS_LOAD = System.getProperty("simulation.nodeCount") != null;
 
+    /** Selects {@link RentedMachines}, and the background of a tour on them. */
+    private static final boolean IS_RENTED = Boolean.getBoolean("simulation.rented");
+
     private static final int FULL_NODE_COUNT = 1_000;
     private static final int FULL_SALE_NODE_COUNT = 300;
     private static final int FULL_PURCHASES_PER_SECOND = 57_000;
@@ -49,6 +52,8 @@ final class ScaleScenario implements AutoCloseable {
 
     /** Not scaled, because a popular event's packets depend on it. */
     private static final int BACKGROUND_CLIENT_COUNT = 64;
+
+    private static final int RENTED_BACKGROUND_CLIENT_COUNT = 120;
 
     /** The reserved nodes besides the sale's relays: three for its replicas, and six for other events. */
     private static final int RESERVED_REPLICA_COUNT = 9;
@@ -88,7 +93,7 @@ final class ScaleScenario implements AutoCloseable {
     }
 
     ScaleScenario(long seed, int nodeCount, boolean hasThreeZones, @Nullable TourDates tour) {
-        double loadFraction = (double) nodeCount / FULL_NODE_COUNT;
+        double loadFraction = (double) nodeCount / (IS_RENTED ? FULL_SALE_NODE_COUNT : FULL_NODE_COUNT);
         int reservedNodeCount = RESERVED_REPLICA_COUNT + RelayCandidates.countRelays(nodeCount);
         double saleFraction = hasThreeZones && nodeCount >= FULL_SALE_NODE_COUNT ? 1 : loadFraction;
         if (tour != null) {
@@ -115,7 +120,7 @@ final class ScaleScenario implements AutoCloseable {
                         3,
                         1,
                         hasThreeZones ? 2 : 1,
-                        hasThreeZones ? 4 : 0.5,
+                        hasThreeZones && !IS_RENTED ? 4 : 0.5,
                         CrowdScenario.createShardOptions(LOG_SEGMENT_BYTES),
                         new ClusterOptions.ControlPlane(
                                 nodeCount,
@@ -132,10 +137,14 @@ final class ScaleScenario implements AutoCloseable {
                 ? isolateDates(new Command.Isolate("event:" + SALE_EVENT_ID), 1)
                 : isolateDates(tour.createCommand(nodeCount < FULL_SALE_NODE_COUNT), TourDates.ANNOUNCED_COUNT);
         saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
-        backgroundClients = createClients(BACKGROUND_CLIENT_COUNT);
+        backgroundClients = createClients(IS_RENTED ? RENTED_BACKGROUND_CLIENT_COUNT : BACKGROUND_CLIENT_COUNT);
         for (SimulatedNode node : cluster.getNodes()) {
-            node.getCpu().setCosts(CpuCosts.TWO_CORE_MACHINE, random.split());
-            setSlowdown(node, 1);
+            if (IS_RENTED) {
+                RentedMachines.configureCpu(node.getCpu(), random.split());
+            } else {
+                node.getCpu().setCosts(CpuCosts.TWO_CORE_MACHINE, random.split());
+                setSlowdown(node, 1);
+            }
         }
     }
 
