@@ -1,6 +1,7 @@
 package io.hotshard.client;
 
 import io.hotshard.client.core.Connector;
+import io.hotshard.client.net.AckDelayer;
 import io.hotshard.client.net.Addresses;
 import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.client.net.FrameDecoder;
@@ -217,6 +218,7 @@ final class NettyConnector implements Connector {
             return new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel socket) {
+                    socket.pipeline().addLast(new AckDelayer());
                     if (tlsContext != null) {
                         socket.pipeline()
                                 .addLast(tlsContext.newHandler(

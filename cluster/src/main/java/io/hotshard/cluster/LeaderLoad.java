@@ -16,9 +16,18 @@ final class LeaderLoad {
     /** One stall causes a backlog in fewer consecutive samples. */
     private static final int MIN_BACKLOG_SAMPLE_COUNT = 4;
 
+    /** A leader's batches and loans cost about as much as this many calls a second, and the rest of its machine twice that. */
+    private static final int FIXED_CALLS_PER_SECOND = 500;
+
+    /** The time in which a machine's measured utilization follows the arrival or departure of a leader. */
+    private static final long UTILIZATION_LAG_NS = 1_500_000_000;
+
     private LeaderThread thread = new LeaderThread();
     private long callsPerSecond;
     private boolean contended;
+    private boolean isLeading;
+    private int lastLeaderCount;
+    private long leaderCountChangeNs;
     private long backlogSampleCount;
     private long lastReplyCount;
     private long lastUpdateNs;
@@ -71,6 +80,26 @@ final class LeaderLoad {
         return (long) (speedRatio * (callsPerSecond + getCompetingCallsPerSecond() / 2)) - callsPerSecond;
     }
 
+    /** Returns the estimated part of its machine's utilization that this leader causes. */
+    double computeMachineShare() {
+        return (double) (callsPerSecond + FIXED_CALLS_PER_SECOND)
+                / (thread.getCallsPerSecond() + FIXED_CALLS_PER_SECOND * (thread.getLeaderCount() + 2L));
+    }
+
+    /** Returns whether the measured utilization is that of the thread's present leaders. Call it periodically. */
+    boolean isUtilizationCurrent(long nowNs) {
+        if (thread.getLeaderCount() != lastLeaderCount) {
+            lastLeaderCount = thread.getLeaderCount();
+            leaderCountChangeNs = nowNs;
+        }
+        return nowNs - leaderCountChangeNs >= UTILIZATION_LAG_NS;
+    }
+
+    /** A heavy leader would fill any machine, so only a faster CPU moves it. */
+    boolean canDepartForBalance(long nowNs) {
+        return callsPerSecond < HEAVY_CALLS_PER_SECOND && thread.allowsDeparture(nowNs);
+    }
+
     boolean isThreadHeavilyLoaded() {
         return thread.getCallsPerSecond() >= HEAVY_CALLS_PER_SECOND;
     }
@@ -97,11 +126,18 @@ final class LeaderLoad {
     void startMeasurement(long replyCount, long nowNs) {
         lastReplyCount = replyCount;
         lastUpdateNs = nowNs;
+        setLeading(true);
     }
 
     /** Call it when the replica no longer leads. */
     void clearRate() {
         setRate(0);
+        setLeading(false);
+    }
+
+    private void setLeading(boolean value) {
+        thread.addLeaders(Boolean.compare(value, isLeading));
+        isLeading = value;
     }
 
     private void setRate(long newCallsPerSecond) {

@@ -10,10 +10,19 @@ public final class LeaderThread {
 
     private final AtomicLong callsPerSecond = new AtomicLong();
     private final AtomicInteger heavyLeaderCount = new AtomicInteger();
+    private final AtomicInteger leaderCount = new AtomicInteger();
     private volatile long nextDepartureNs = Long.MIN_VALUE;
 
     void addCallsPerSecond(long difference) {
         callsPerSecond.addAndGet(difference);
+    }
+
+    void addLeaders(int difference) {
+        leaderCount.addAndGet(difference);
+    }
+
+    int getLeaderCount() {
+        return leaderCount.get();
     }
 
     void addHeavyLeaders(int difference) {

@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
@@ -7,12 +8,12 @@ import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands leadership away before a shutdown, from a full disk or an avoided zone, from an outdated application, from a slow CPU or from a
+ * Hands leadership away before a shutdown, from a full disk or an avoided zone, from an outdated application, from a slow CPU, a busy machine or a
  * thread that a hot shard needs, and back to the preferred replica in a quiet period.
  */
 final class LeadershipPolicy {
@@ -41,11 +42,13 @@ final class LeadershipPolicy {
     private final Replica replica;
     private final ResourceMonitor resources;
     private final LeaderLoad load;
+    private final UtilizationBalancer balancer = new UtilizationBalancer();
     private int preferredNodeId;
     private long reorderDeadlineNs = Long.MIN_VALUE;
     private BooleanSupplier warmingUp = () -> false;
     private BooleanSupplier isZoneAvoided = () -> false;
     private SlowLeaderDetector speeds = new SlowLeaderDetector(() -> 0, 0);
+    private Supplier<MachineLoad> machine = () -> MachineLoad.UNKNOWN;
     private boolean draining;
     private boolean wasServing;
     private boolean hadBusierLeader;
@@ -68,8 +71,9 @@ final class LeadershipPolicy {
         this.warmingUp = warmingUp;
     }
 
-    void watchCpuSpeed(IntSupplier cpuSpeed, int slowLeaderPercent) {
-        speeds = new SlowLeaderDetector(cpuSpeed, slowLeaderPercent);
+    void watchMachineLoad(Supplier<MachineLoad> newMachine, int slowLeaderPercent) {
+        machine = slowLeaderPercent == 0 ? () -> MachineLoad.UNKNOWN : newMachine;
+        speeds = new SlowLeaderDetector(() -> newMachine.get().cpuSpeed(), slowLeaderPercent);
     }
 
     void watchZoneAvoidance(BooleanSupplier isZoneAvoided) {
@@ -122,7 +126,11 @@ final class LeadershipPolicy {
         load.sampleQueue(engine.getQueuedCallCount());
         speeds.updateLogRate(engine.getReplicatedBytes(), nowNs);
         replica.setCpuSpeed(speeds.getReportedSpeed(nowNs));
-        speeds.addSample(engine.isServing() ? replica.getStatus().followers() : List.of(), load.needsCpu(), nowNs);
+        replica.setMachineLoad(machine.get());
+        List<FollowerStatus> followers = engine.isServing() ? replica.getStatus().followers() : List.of();
+        speeds.addSample(followers, load.needsCpu(), nowNs);
+        List<Integer> lessUtilizedNodeIds = balancer.updateDestinations(
+                machine.get(), load.computeMachineShare(), load.isUtilizationCurrent(nowNs) ? followers : List.of(), nowNs);
         hadBusierLeader = load.hasBusierLeader();
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
@@ -134,7 +142,7 @@ final class LeadershipPolicy {
         boolean isColdSuccessor = warmingUp.getAsBoolean() && nowNs < successionEndNs;
         if (!electable || isColdSuccessor || (unsuitable && servingNs >= MIN_LEADERSHIP_NS)) {
             startTransfer(Frames.NO_NODE, Long.MAX_VALUE, "this node should not lead");
-        } else if (canMove(nowNs) && !moveToFasterNode(nowNs)) {
+        } else if (canMove(nowNs) && !moveToFasterNode(nowNs) && !moveToLessUtilizedNode(lessUtilizedNodeIds, nowNs)) {
             moveToBetterNode(quiet, nowNs);
         }
     }
@@ -151,6 +159,18 @@ final class LeadershipPolicy {
                         follower.nodeId(),
                         follower.cpuSpeed(),
                         speeds.getReportedSpeed(nowNs));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a transfer has started. It avoids a thread with busier leaders, from which this one would return. */
+    private boolean moveToLessUtilizedNode(List<Integer> nodeIds, long nowNs) {
+        for (int nodeId : nodeIds) {
+            String reason = "its machine has utilizationPercent=" + machine.get().utilizationPercent();
+            if (load.canDepartForBalance(nowNs) && startTransfer(nodeId, load.getCompetingCallsPerSecond(), reason)) {
+                load.recordDeparture(nowNs);
                 return true;
             }
         }

@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.archive.ArchiveService;
@@ -40,6 +41,7 @@ import io.hotshard.storage.log.SegmentedLog;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -415,9 +417,9 @@ public final class ShardReplica implements AutoCloseable {
         leadership.watchZoneAvoidance(isZoneAvoided);
     }
 
-    /** Hands leadership to a follower whose node is slowLeaderPercent faster than cpuSpeed, unless either is 0. */
-    public void watchCpuSpeed(IntSupplier cpuSpeed, int slowLeaderPercent) {
-        leadership.watchCpuSpeed(cpuSpeed, slowLeaderPercent);
+    /** Hands leadership to a follower whose node is slowLeaderPercent faster than machine or less utilized, unless that is 0. */
+    public void watchMachineLoad(Supplier<MachineLoad> machine, int slowLeaderPercent) {
+        leadership.watchMachineLoad(machine, slowLeaderPercent);
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */

@@ -16,7 +16,7 @@ public interface PeerNetwork {
     /** Reports that LOANS frames for nodeId have stayed unanswered, so that the network can try another path. */
     default void reportUnresponsivePeer(int nodeId) {}
 
-    /** Returns whether this node has too many LOANS frames for a packet each, and no other node has capacity to relay them. */
+    /** Returns whether this node has too many LOANS frames for a packet each and no relay for them, or a saturated machine. */
     default boolean isCongested() {
         return false;
     }

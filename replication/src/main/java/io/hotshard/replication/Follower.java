@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the log of one term's leader, and decides when that leader has failed. */
 final class Follower implements Role {
+    /**
+     * An arbiter keeps a slow leader for this many election timeouts. A successor would need that replica for its commits, unless a
+     * demoted one has just returned.
+     */
+    private static final int ARBITER_TIMEOUT_FACTOR = 5;
+
     private final ReplicaContext context;
     private final Log log;
     private final Takeover takeover;
@@ -171,7 +177,8 @@ final class Follower implements Role {
         lastLeaderFrameNs = context.getNowNs();
         lastSequence = Math.max(lastSequence, sequence);
         // The followers' last frames can be one heartbeat apart; the first to time out must find the others willing.
-        leaderLiveUntilNs = context.getNowNs() + context.electionTimeoutNs * 3 / 4;
+        leaderLiveUntilNs = context.getNowNs()
+                + (context.options.arbiter() ? ARBITER_TIMEOUT_FACTOR * context.electionTimeoutNs : context.electionTimeoutNs * 3 / 4);
         resetElectionTimer();
     }
 
@@ -340,7 +347,8 @@ final class Follower implements Role {
                 context.diskLatency.isDiskSlow(),
                 frameAssembler.getLastSequence(),
                 context.getCompetingLoad(),
-                context.getCpuSpeed());
+                context.getCpuSpeed(),
+ context.getMachineLoad());
     }
 
     @Override

@@ -9,9 +9,13 @@ import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Appends entries, replicates them and decides their commit, for one term. */
 final class Leader implements Role {
+    /** A leader without a possible successor waits this many election timeouts for a slow follower. */
+    private static final int SLOW_QUORUM_TIMEOUT_FACTOR = 15;
+
 
     private final ReplicaContext context;
     private final Log log;
@@ -151,8 +155,24 @@ final class Leader implements Role {
         if (nowNs >= quorumDeadlineNs) {
             long contactNs = replicators.computeCommitValue(nowNs, Replicator::getLastResponseNs);
             quorumDeadlineNs = contactNs + context.electionTimeoutNs + context.heartbeatIntervalNs;
+            if (nowNs >= quorumDeadlineNs && lacksSuccessor(contactNs)) {
+                quorumDeadlineNs = Math.min(
+                        nowNs + context.heartbeatIntervalNs,
+                        contactNs + SLOW_QUORUM_TIMEOUT_FACTOR * context.electionTimeoutNs);
+            }
         }
         return nowNs >= quorumDeadlineNs;
+    }
+
+    /**
+     * Returns whether the followers that responded until about contactNs are still connected, and cannot commit without this replica.
+     * An election could then only return it or another of them, and would add to the overload that delays their responses.
+     */
+    private boolean lacksSuccessor(long contactNs) {
+        ToLongFunction<Replicator> hasResponded =
+                replicator -> replicator.hasRespondedSince(contactNs - context.electionTimeoutNs) ? 1 : 0;
+        return replicators.computeCommitValue(1, hasResponded) == 1
+                && replicators.computeCommitValue(0, hasResponded) != 1;
     }
 
     @Override

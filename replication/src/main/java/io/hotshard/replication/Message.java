@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
@@ -118,7 +119,8 @@ sealed interface Message {
             boolean diskSlow,
             long fragmentSequence,
             long competingLoad,
-            int cpuSpeed)
+            int cpuSpeed,
+            MachineLoad machine)
             implements Message {}
 
     /** How many chunks of a checkpoint a follower has received in order, and how many of those it has written. */

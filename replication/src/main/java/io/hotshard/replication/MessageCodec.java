@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
@@ -330,6 +331,9 @@ final class MessageCodec {
         writer.writeLong(response.fragmentSequence());
         writer.writeLong(response.competingLoad());
         writer.writeInt(response.cpuSpeed());
+        writer.writeInt(response.machine().cpuSpeed());
+        writer.writeInt(response.machine().utilizationPercent());
+ writer.writeInt(response.machine().stolenPercent());
     }
 
     private static AppendResponse readAppendResponse(ByteReader reader, Header header) {
@@ -353,7 +357,8 @@ final class MessageCodec {
                 reader.readBoolean(),
                 readCounter(reader),
                 readCounter(reader),
-                reader.readInt());
+                reader.readInt(),
+                new MachineLoad(reader.readInt(), reader.readInt(), reader.readInt()));
     }
 
     private static void writePosition(ByteWriter writer, LogPosition position) {

@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
@@ -462,6 +463,11 @@ public final class RaftReplica implements Replica {
     @Override
     public void setCpuSpeed(int speed) {
         context.setCpuSpeed(speed);
+    }
+
+    @Override
+    public void setMachineLoad(MachineLoad load) {
+        context.setMachineLoad(load);
     }
 
     @Override

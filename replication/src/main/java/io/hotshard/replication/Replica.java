@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
@@ -134,6 +135,9 @@ public interface Replica {
 
     /** Sets the {@link ReplicaStatus.FollowerStatus#cpuSpeed} that this replica reports to its leader. */
     void setCpuSpeed(int speed);
+
+    /** Sets the {@link ReplicaStatus.FollowerStatus#machine} that this replica reports to its leader. */
+    void setMachineLoad(MachineLoad load);
 
     /** Sets what this replica reports to its leader. It keeps accepting entries. */
     void setOutOfMemory(boolean outOfMemory);

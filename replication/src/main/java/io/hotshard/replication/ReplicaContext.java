@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.ExpiryFloor;
@@ -57,6 +58,7 @@ final class ReplicaContext {
     private long readErrorDeadlineNs = Long.MIN_VALUE;
     private long competingLoad;
     private int cpuSpeed;
+    private MachineLoad machineLoad = MachineLoad.UNKNOWN;
     private boolean outOfMemory;
     private boolean nearlyFull;
     private DiskState diskState = DiskState.AVAILABLE;
@@ -481,6 +483,14 @@ final class ReplicaContext {
 
     void setCpuSpeed(int cpuSpeed) {
         this.cpuSpeed = cpuSpeed;
+    }
+
+    void setMachineLoad(MachineLoad machineLoad) {
+        this.machineLoad = machineLoad;
+    }
+
+    MachineLoad getMachineLoad() {
+        return machineLoad;
     }
 
     int getCpuSpeed() {

@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,5 +46,5 @@ public record ReplicaStatus(
 
     /** The leader's view of a follower. cpuSpeed is how fast that would be as a leader, or 0 if unknown. */
     public record FollowerStatus(
-            int nodeId, boolean reachable, boolean verified, boolean caughtUp, long lagEntries, int cpuSpeed) {}
+            int nodeId, boolean reachable, boolean verified, boolean caughtUp, long lagEntries, int cpuSpeed, MachineLoad machine) {}
 }

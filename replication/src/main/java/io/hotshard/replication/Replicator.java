@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
@@ -57,6 +58,7 @@ final class Replicator {
     private boolean nearlyFull;
     private long competingLoad;
     private int cpuSpeed;
+    private MachineLoad machine = MachineLoad.UNKNOWN;
     private DiskState diskState = DiskState.AVAILABLE;
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
     private boolean freeingSpace;
@@ -194,6 +196,11 @@ final class Replicator {
         return clock;
     }
 
+    /** Returns whether the follower has voted or responded at timeNs or later, and its connection has not closed since. */
+    boolean hasRespondedSince(long timeNs) {
+        return connected && lastResponseNs >= timeNs;
+    }
+
     long getLastResponseNs() {
         return lastResponseNs;
     }
@@ -306,7 +313,7 @@ final class Replicator {
         // A follower that has acknowledged nothing is only known to lack this leader's entries.
         long heldIndex = durableIndex == 0 && checkpointSender == null ? termStartIndex - 1 : durableIndex;
         return new FollowerStatus(
-                nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex, cpuSpeed);
+                nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex, cpuSpeed, machine);
     }
 
     /** Returns whether the follower is reachable, and had all checkpointed entries within FULL_DISK_RETENTION_NS. */
@@ -373,6 +380,7 @@ final class Replicator {
             nearlyFull = response.nearlyFull();
             competingLoad = response.competingLoad();
             cpuSpeed = response.cpuSpeed();
+        machine = response.machine();
             diskState = response.diskState();
             entrySpaceBytes = response.entrySpaceBytes();
             freeingSpace = response.freeingSpace();

@@ -41,6 +41,18 @@ final class ArbiterTest {
     }
 
     @Test
+    void keepsALeaderThatStallsWhileEveryCommitNeedsIt() {
+        demoteFailedNode();
+        long term = leader.replica.getTerm();
+        leader.setPaused(true);
+        cluster.runForMs(800);
+        leader.setPaused(false);
+        cluster.commitBatches(1);
+
+        assertEquals(term, leader.replica.getTerm());
+    }
+
+    @Test
     void keepsCommitsWhenTheLeaderReturnsWithAnOldDisk() {
         demoteFailedNode();
         Backup backup = leader.createBackup();

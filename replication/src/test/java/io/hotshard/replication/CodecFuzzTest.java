@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -71,7 +72,7 @@ final class CodecFuzzTest {
                         false,
                         0,
                         5,
-                        3_000),
+                        3_000, new MachineLoad(2_500, 60, 10)),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),
                 new Refusal(header, 2, Refusal.Reason.SUPERSEDED),

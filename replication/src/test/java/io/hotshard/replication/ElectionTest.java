@@ -76,6 +76,42 @@ final class ElectionTest {
     }
 
     @Test
+    void keepsLeaderWhoseOnlyFollowerStalls() {
+        TestCluster cluster = TestCluster.startCluster(1, 3);
+        cluster.getNode(2).losePower();
+        cluster.runForMs(1_000);
+        for (int stallCount = 0; stallCount < 5; stallCount++) {
+            cluster.getNode(1).setPaused(true);
+            cluster.runForMs(1_500);
+            cluster.getNode(1).setPaused(false);
+            cluster.commitBatches(1);
+        }
+        assertEquals(1, cluster.getNode(0).replica.getTerm());
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void electsLeaderOfTwoReplicasWhoseRoundTripExceedsTheElectionTimeout(long seed) {
+        TestCluster cluster = TestCluster.startCluster(seed, 3);
+        cluster.addedDelayMs = _ -> 300;
+        cluster.getNode(0).losePower();
+        cluster.waitUntil(10_000, () -> cluster.getNode(1).isServing() || cluster.getNode(2).isServing());
+        TestNode leader = cluster.findLeader();
+        long term = leader.replica.getTerm();
+        cluster.runForMs(5_000);
+        assertEquals(term, leader.replica.getTerm());
+    }
+
+    @Test
+    void stepsDownIfItsOnlyFollowerStaysSilent() {
+        TestCluster cluster = TestCluster.startCluster(1, 3);
+        cluster.getNode(2).losePower();
+        cluster.runForMs(1_000);
+        cluster.getNode(1).losePower();
+        cluster.waitUntil(3_100, () -> cluster.findLeader() == null);
+    }
+
+    @Test
     void keepsLeaderWhenAllNodesPauseTogether() {
         TestCluster cluster = TestCluster.startCluster(1, 3);
         cluster.nodes.forEach(node -> node.setPaused(true));

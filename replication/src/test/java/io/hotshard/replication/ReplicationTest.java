@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.MachineLoad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -308,7 +309,7 @@ final class ReplicationTest {
                         false,
                         0,
                         0,
-                        0));
+                        0, MachineLoad.UNKNOWN));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();
             for (Message message : messages) {

@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import io.hotshard.protocol.MachineLoad;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +23,12 @@ final class SimulatedCpu {
     private static final int NOMINAL_SPEED = 3_000;
     /** The time that a server needs to measure a change of its speed. */
     private static final long SPEED_MEASUREMENT_NS = 1_250 * EventQueue.MS;
+
+    private static final long UTILIZATION_SAMPLE_NS = 250 * EventQueue.MS;
+    private static final int UTILIZATION_SAMPLE_COUNT = 7;
+
+    /** A saturated two-core machine still has some idle time. */
+    private static final int SATURATED_UTILIZATION_PERCENT = 88;
 
     private static final int MIN_STALL_MS = 10;
     private static final int MAX_STALL_MS = 100;
@@ -67,6 +75,8 @@ final class SimulatedCpu {
     private final RunQueue networkQueue = new RunQueue();
     private final RunQueue processQueue = new RunQueue();
     private final Map<Object, TcpAcknowledgements> acknowledgementsBySocket = new HashMap<>();
+    private final ArrayDeque<Integer> utilizationSamples = new ArrayDeque<>();
+    private int utilizationPercent;
     private CpuCosts costs = CpuCosts.NONE;
     private boolean limited;
     private long acknowledgementNs;
@@ -117,6 +127,24 @@ final class SimulatedCpu {
         stealFraction = fraction;
     }
 
+    /** Starts to measure the utilization as a server does, which is otherwise unknown. */
+    void startUtilizationMeter() {
+        long startBusyNs = busyNs;
+        events.schedule(UTILIZATION_SAMPLE_NS, () -> {
+            double fraction = (busyNs - startBusyNs) / (UTILIZATION_SAMPLE_NS * (1 - stealFraction));
+            utilizationSamples.add((int) (SATURATED_UTILIZATION_PERCENT * Math.min(1, fraction)));
+            if (utilizationSamples.size() == UTILIZATION_SAMPLE_COUNT) {
+                utilizationPercent = utilizationSamples.stream().sorted().toList().get(UTILIZATION_SAMPLE_COUNT / 2);
+                utilizationSamples.remove();
+            }
+            startUtilizationMeter();
+        });
+    }
+
+    MachineLoad getMachineLoad() {
+ return new MachineLoad(getMeasuredSpeed(), utilizationPercent, (int) (100 * stealFraction));
+    }
+
     /** Makes all work take factor times as long, without a change of the CPU's speed. */
     void setCostFactor(int factor) {
         costFactor = factor;
@@ -130,7 +158,7 @@ final class SimulatedCpu {
         }
     }
 
-    int getMeasuredSpeed() {
+    private int getMeasuredSpeed() {
         return events.getMonotonicNs() < measurementEndNs ? previousSpeed : (int) (NOMINAL_SPEED * (1 - stealFraction) / slowdown);
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.FinalizedVersion;
@@ -142,8 +143,8 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
     }
 
     @Override
-    public int getCpuSpeed() {
-        return node.getCpu().getMeasuredSpeed();
+    public MachineLoad getMachineLoad() {
+ return node.getCpu().getMachineLoad();
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.hotshard.testkit;
 
 /**
- * Counts the packets without data that Linux adds to one connection. A receiver acknowledges at once unless it has lately answered
- * within the delay of an acknowledgement, and also acknowledges every second packet. Both ends are seen from one machine.
+ * Counts the packets without data that Linux adds to one connection. A receiver acknowledges every second packet, and any other
+ * after a delay. It then acknowledges at once until it sends a packet itself. Both ends are seen from one machine.
  */
 final class TcpAcknowledgements {
     private static final long DELAY_NS = 40 * EventQueue.MS;
@@ -32,7 +32,7 @@ final class TcpAcknowledgements {
         Receiver receiver = isOutbound ? remote : local;
         int expiredCount = sender.expireDelay(nowNs) + receiver.expireDelay(nowNs);
         sender.hasUnacknowledgedPacket = false;
-        sender.isInteractive |= nowNs < sender.lastReceiveNs + DELAY_NS;
+        sender.isInteractive = true;
         receiver.hasUnacknowledgedPacket = receiver.isInteractive && !receiver.hasUnacknowledgedPacket;
         receiver.lastReceiveNs = nowNs;
         return expiredCount + (receiver.hasUnacknowledgedPacket ? 0 : 1);

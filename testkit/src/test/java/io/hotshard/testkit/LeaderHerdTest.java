@@ -32,13 +32,13 @@ final class LeaderHerdTest {
             IntSummaryStatistics leaderCounts = new IntSummaryStatistics();
 
             node.resumeProcess();
-            runDeposits(scenario, deposits, 4_000, () -> leaderCounts.accept(countLeaders(scenario, node)));
+            runDeposits(scenario, deposits, 4_000, () -> leaderCounts.accept(scenario.countLeaders(node)));
 
             long transferCount = sumTerms(scenario) - startTermSum;
             String message = "leaderCounts=" + leaderCounts + " transferCount=" + transferCount + " finalLeaderCount="
-                    + countLeaders(scenario, node);
+                    + scenario.countLeaders(node);
             assertTrue(leaderCounts.getMax() <= FAIR_LEADER_COUNT && transferCount <= FAIR_LEADER_COUNT, message);
-            assertTrue(countLeaders(scenario, node) >= FAIR_LEADER_COUNT / 2, message);
+            assertTrue(scenario.countLeaders(node) >= FAIR_LEADER_COUNT / 2, message);
         }
     }
 
@@ -50,13 +50,6 @@ final class LeaderHerdTest {
             sampler.run();
         });
         TicketingScenario.awaitMaxLatencyMs(calls);
-    }
-
-    private static int countLeaders(TicketingScenario scenario, SimulatedNode node) {
-        return (int) scenario.cluster.getShards().stream()
-                .map(SimulatedShard::findLeader)
-                .filter(leader -> leader != null && leader.getNode() == node)
-                .count();
     }
 
     private static long sumTerms(TicketingScenario scenario) {

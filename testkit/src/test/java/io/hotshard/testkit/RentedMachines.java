@@ -21,6 +21,7 @@ final class RentedMachines {
         cpu.setCosts(COSTS, random.split());
         cpu.setAcknowledgementCost(ACKNOWLEDGEMENT_NS);
         cpu.setSlowdown(random.nextDouble(MIN_SLOWDOWN, MAX_SLOWDOWN));
+        cpu.startUtilizationMeter();
         int decile = random.nextInt(STEAL_DECILES.length - 1);
         cpu.setSteal(random.nextDouble(STEAL_DECILES[decile], STEAL_DECILES[decile + 1]), random.split());
     }

@@ -68,6 +68,13 @@ final class TicketingScenario implements AutoCloseable {
         this(seed, nodeCount, shardCount, DAY_MS, 1024 * MIB);
     }
 
+    int countLeaders(SimulatedNode node) {
+        return (int) cluster.getShards().stream()
+                .map(SimulatedShard::findLeader)
+                .filter(leader -> leader != null && leader.getNode() == node)
+                .count();
+    }
+
     /** Creates an event of 100,000 seats on shardId, and returns its ID. */
     long createEvent(int shardId) {
         long eventId = findUnusedId(Tables.EVENT, shardId);

@@ -6,18 +6,26 @@ import io.hotshard.bench.measurement.Measurements;
 import io.hotshard.bench.workload.Dataset;
 import io.hotshard.bench.workload.Traffic;
 import io.hotshard.bench.workload.Workload;
+import io.hotshard.transport.relay.NodeGrid;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** One generator thread. It runs on the event loop of its clients, so a call crosses no thread on its way. */
 final class Worker {
     /** The time between a call's scheduled and actual send is up to this, and counts toward its latency. */
     private static final long TICK_US = 150;
+    /**
+     * A large cluster's calls come singly from hundreds of sockets, and a wake-up costs a rented machine more than a call. So the thread
+     * sleeps for the rest of this interval before each tick, without reading replies. Both waits count toward a call's latency.
+     */
+    private static final long LARGE_CLUSTER_TICK_US = 1_000;
+
     /** A light load sleeps until its next call, but at most this long, since an answer can schedule an earlier one. */
     private static final long MAX_TICK_US = 5_000;
     /** Bounds the time for which sending keeps the event loop from reading replies. */
@@ -39,6 +47,8 @@ final class Worker {
     private final long durationUs;
     private final List<Function<RunContext, TrafficSender>> senderFactories = new ArrayList<>();
     private final List<WatcherGroup> watcherGroups = new ArrayList<>();
+    private final long minTickIntervalUs;
+    private long lastTickUs = Long.MIN_VALUE;
     private long expectedRecordCount;
     private List<TrafficSender> senders = List.of();
 
@@ -51,6 +61,7 @@ final class Worker {
             SplittableRandom random) {
         Workload workload = dataset.getWorkload();
         eventLoop = loop.eventLoop();
+        minTickIntervalUs = NodeGrid.isFullMesh(loop.directory().getNodeCount()) ? 0 : LARGE_CLUSTER_TICK_US;
         durationUs = workload.getDurationSeconds() * 1_000_000L;
         measurements = new Measurements(workload.getDurationSeconds());
         for (boolean isHot : new boolean[] {true, false}) {
@@ -118,9 +129,19 @@ final class Worker {
         var _ = eventLoop.schedule(() -> runTick(context), delayUs, TimeUnit.MICROSECONDS);
     }
 
+    /** Returns the time in microseconds, once minTickIntervalUs has passed since the last tick. */
+    private long waitForTick(RunClock clock) {
+        long nowUs = clock.getNowUs();
+        if (nowUs >= lastTickUs + minTickIntervalUs) {
+            return nowUs;
+        }
+        LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(lastTickUs + minTickIntervalUs - nowUs));
+        return clock.getNowUs();
+    }
+
     private void runTick(RunContext context) {
         try {
-            long nowUs = context.clock().getNowUs();
+            long nowUs = waitForTick(context.clock());
             boolean isScheduleOpen = nowUs < durationUs + MAX_SCHEDULE_OVERRUN_US;
             boolean isBehind = false;
             long incompleteCount = 0;
@@ -142,7 +163,8 @@ final class Worker {
             } else {
                 long endUs = context.clock().getNowUs();
                 long nextTickUs = Math.clamp(nextSendUs, endUs + TICK_US, endUs + MAX_TICK_US);
-                scheduleTick(context, isBehind ? 0 : nextTickUs - endUs);
+                lastTickUs = isBehind ? Long.MIN_VALUE : nowUs;
+                scheduleTick(context, isBehind || nextTickUs < nowUs + minTickIntervalUs ? 0 : nextTickUs - endUs);
             }
         } catch (RuntimeException | OutOfMemoryError error) {
             completion.completeExceptionally(error);

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.node;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.agent.NodeHost;
 import io.hotshard.cluster.directory.ClusterState;
@@ -46,8 +47,8 @@ public interface NodePlatform {
     /** See {@link NodeHost#measureBusyPercent}. */
     int measureBusyPercent();
 
-    /** Returns the approximate MHz that a thread can get whatever the node's own load, or 0 if unknown. Any thread. */
-    int getCpuSpeed();
+    /** Any thread. */
+    MachineLoad getMachineLoad();
 
     /** See {@link ShardEnvironment#decoderThread}. Any thread. */
     @Nullable

@@ -88,6 +88,7 @@ public final class NodeRuntime implements NodeHost {
                 this::getCatalog,
                 platform.getClock(),
                 relayRandom);
+        dispatcher.getRelay().watchMachineLoad(platform::getMachineLoad);
         dispatcher.updateDirectory(state.getDirectory());
         for (String name : List.of(AvoidedZone.SETTING_NAME, AvoidedZone.OUTAGE_SETTING_NAME)) {
             listenersBySettingName.put(name, (_, onApplied) -> onApplied.run());
@@ -189,7 +190,7 @@ public final class NodeRuntime implements NodeHost {
         agent.updateOptions(newOptions.controlOptions());
         Consumer<ShardReplica> settings = replica -> {
             replica.updateOptions(newOptions.shardOptions());
-            replica.watchCpuSpeed(platform::getCpuSpeed, newOptions.slowLeaderPercent());
+            replica.watchMachineLoad(platform::getMachineLoad, newOptions.slowLeaderPercent());
         };
         runOnReplicas(
                 getReplicas(),
@@ -277,7 +278,7 @@ public final class NodeRuntime implements NodeHost {
 
     @Override
     public int getCpuSpeed() {
-        return options.slowLeaderPercent() == 0 ? 0 : platform.getCpuSpeed();
+        return options.slowLeaderPercent() == 0 ? 0 : platform.getMachineLoad().cpuSpeed();
     }
 
     @Override
@@ -321,7 +322,7 @@ public final class NodeRuntime implements NodeHost {
             replica.joinMemoryBudget(rowBudget);
         }
         replica.watchZoneAvoidance(() -> AvoidedZone.containsNode(state, options.nodeId()));
-        replica.watchCpuSpeed(platform::getCpuSpeed, options.slowLeaderPercent());
+        replica.watchMachineLoad(platform::getMachineLoad, options.slowLeaderPercent());
         return replica;
     }
 

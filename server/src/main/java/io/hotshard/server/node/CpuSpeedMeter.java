@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.server.admin.CpuStatus;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -25,9 +26,11 @@ final class CpuSpeedMeter implements AutoCloseable {
     /** A shift, an exclusive or and a multiplication. */
     private static final int CYCLES_PER_STEP = 5;
 
+    private record Sample(int speed, int stolenPercent, int contendedPercent, int utilizationPercent) {}
+
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final int coreCount = Runtime.getRuntime().availableProcessors();
-    private final Queue<CpuStatus> samples = new ArrayDeque<>();
+    private final Queue<Sample> samples = new ArrayDeque<>();
     private final CpuTimesReader reader;
     private final ScheduledExecutorService executor;
     private CpuTimes previousTimes;
@@ -35,6 +38,7 @@ final class CpuSpeedMeter implements AutoCloseable {
     private long probeState = 1;
 
     private volatile CpuStatus status = CpuStatus.UNKNOWN;
+    private volatile MachineLoad machineLoad = MachineLoad.UNKNOWN;
 
     CpuSpeedMeter(String threadName, List<? extends Executor> loops) {
         reader = new CpuTimesReader(loops);
@@ -52,6 +56,10 @@ final class CpuSpeedMeter implements AutoCloseable {
         return status;
     }
 
+    MachineLoad getMachineLoad() {
+        return machineLoad;
+    }
+
     @Override
     public void close() {
         executor.close();
@@ -67,12 +75,13 @@ final class CpuSpeedMeter implements AutoCloseable {
                 * (100 - stolenPercent)
                 * (100 - (contendedPercent >= MIN_CONTENDED_PERCENT ? contendedPercent : 0))
                 / 10_000;
-        samples.add(new CpuStatus(Math.clamp(speed, 1, Short.MAX_VALUE), stolenPercent, contendedPercent));
+        samples.add(new Sample(Math.clamp(speed, 1, Short.MAX_VALUE), stolenPercent, contendedPercent, interval.computeUtilizationPercent()));
         if (samples.size() == SAMPLE_COUNT) {
             status = new CpuStatus(
-                    computeMedian(CpuStatus::speed),
-                    computeMedian(CpuStatus::stolenPercent),
-                    computeMedian(CpuStatus::contendedPercent));
+                    computeMedian(Sample::speed),
+                    computeMedian(Sample::stolenPercent),
+                    computeMedian(Sample::contendedPercent));
+ machineLoad = new MachineLoad(status.speed(), computeMedian(Sample::utilizationPercent), status.stolenPercent());
             samples.remove();
         }
     }
@@ -92,7 +101,7 @@ final class CpuSpeedMeter implements AutoCloseable {
         return state;
     }
 
-    private int computeMedian(ToIntFunction<CpuStatus> getValue) {
+    private int computeMedian(ToIntFunction<Sample> getValue) {
         return samples.stream().mapToInt(getValue).sorted().toArray()[SAMPLE_COUNT / 2];
     }
 }

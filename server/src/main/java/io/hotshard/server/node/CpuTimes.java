@@ -9,8 +9,9 @@ import java.util.stream.IntStream;
  * @param processNs the CPU time of all threads of this process
  * @param machineBusyNs the time that the machine's CPUs ran anything, summed over the CPUs
  * @param stolenNs the time that a hypervisor did not schedule runnable CPUs, summed likewise
+ * @param machineIdleNs the remaining time of the CPUs
  */
-record CpuTimes(long elapsedNs, long processNs, long machineBusyNs, long stolenNs, List<LoopTimes> loops) {
+record CpuTimes(long elapsedNs, long processNs, long machineBusyNs, long stolenNs, long machineIdleNs, List<LoopTimes> loops) {
     /** waitNs is the time that an event loop's thread was runnable without a CPU, also because of a cgroup quota. */
     record LoopTimes(long runNs, long waitNs) {}
 
@@ -20,6 +21,7 @@ record CpuTimes(long elapsedNs, long processNs, long machineBusyNs, long stolenN
                 processNs - earlier.processNs,
                 machineBusyNs - earlier.machineBusyNs,
                 stolenNs - earlier.stolenNs,
+ machineIdleNs - earlier.machineIdleNs,
                 IntStream.range(0, loops.size())
                         .mapToObj(index -> new LoopTimes(
                                 loops.get(index).runNs - earlier.loops.get(index).runNs,
@@ -30,6 +32,11 @@ record CpuTimes(long elapsedNs, long processNs, long machineBusyNs, long stolenN
     /** Counts at least half a core as demanded, as the few ticks of an idle machine give an arbitrary ratio. */
     int computeStolenPercent() {
         return computePercent(stolenNs, Math.max(machineBusyNs + stolenNs, elapsedNs / 2));
+    }
+
+    /** Returns the part of the time in which the machine's CPUs were running or stolen. */
+    int computeUtilizationPercent() {
+        return computePercent(machineBusyNs + stolenNs, machineBusyNs + stolenNs + machineIdleNs);
     }
 
     /**

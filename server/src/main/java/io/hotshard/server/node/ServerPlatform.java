@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
@@ -236,8 +237,8 @@ final class ServerPlatform implements NodePlatform {
     }
 
     @Override
-    public int getCpuSpeed() {
-        return speedMeter.getStatus().speed();
+    public MachineLoad getMachineLoad() {
+ return speedMeter.getMachineLoad();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.client.net.AckDelayer;
 import io.hotshard.client.net.FrameDecoder;
 import io.hotshard.client.net.FrameEncoder;
 import io.hotshard.protocol.Frames;
@@ -46,6 +47,7 @@ final class Sockets {
 
     static void configurePeerConnection(SocketChannel channel) {
         applyProfile(channel, PEER);
+        channel.pipeline().addFirst(new AckDelayer());
     }
 
     private static void applyProfile(SocketChannel channel, Profile profile) {

@@ -19,7 +19,7 @@ final class CpuTimesTest {
     })
     void countsOnlyWaitsThatOwnThreadsCannotCause(
             String scenario, int coreCount, long processNs, long runNs, long waitNs, int expectedPercent) {
-        CpuTimes times = new CpuTimes(100, processNs, 0, 0, List.of(new LoopTimes(0, 0), new LoopTimes(runNs, waitNs)));
+        CpuTimes times = new CpuTimes(100, processNs, 0, 0, 0, List.of(new LoopTimes(0, 0), new LoopTimes(runNs, waitNs)));
 
         assertEquals(expectedPercent, times.computeContendedPercent(coreCount), scenario);
     }
@@ -27,6 +27,6 @@ final class CpuTimesTest {
     @ParameterizedTest
     @CsvSource({"150, 0, 0", "50, 100, 66", "1, 1, 2", "0, 0, 0"})
     void relatesStealToDemandUnlessMachineIsIdle(long busyNs, long stolenNs, int expectedPercent) {
-        assertEquals(expectedPercent, new CpuTimes(100, 0, busyNs, stolenNs, List.of()).computeStolenPercent());
+        assertEquals(expectedPercent, new CpuTimes(100, 0, busyNs, stolenNs, 0, List.of()).computeStolenPercent());
     }
 }

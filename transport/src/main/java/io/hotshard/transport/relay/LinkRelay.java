@@ -81,7 +81,7 @@ final class LinkRelay {
     void sendFrame(int targetNodeId, byte[] frame, long nowNs) {
         Peer target = peers.getValue(targetNodeId);
         boolean isSmall = frame.length <= MAX_RELAYED_FRAME_BYTES;
-        int relayNodeId = isSmall ? relays.selectRelay(targetNodeId, target.relayFailureCount, nowNs) : Frames.NO_NODE;
+        int relayNodeId = isSmall && !answersSale(targetNodeId, nowNs) ? relays.selectRelay(targetNodeId, target.relayFailureCount, nowNs) : Frames.NO_NODE;
         if (relayNodeId != Frames.NO_NODE) {
             // The relays of one row reach the target through the same node, so a failure also changes the second hop.
             boolean usesAlternatePath = target.relayFailureCount % 2 == 1;
@@ -99,6 +99,13 @@ final class LinkRelay {
         } else {
             sendWithoutRelay(targetNodeId, frame, nowNs);
         }
+    }
+
+    /** Returns whether a frame must join the cycle of a sale's relays, even if this node has relays of its own. */
+    private boolean answersSale(int targetNodeId, long nowNs) {
+        return nowNs < peers.getValue(targetNodeId).returnPathExpiryNs
+                && context.directory.canRelay(context.nodeId)
+                && !context.directory.canRelay(targetNodeId);
     }
 
     /** Returns whether this node is busy but has no relays, as when all nodes are busy. Any thread. */
@@ -153,8 +160,8 @@ final class LinkRelay {
         if (ownerFrameCount > 0) {
             uplinks.startRound(senderNodeId, ownerFrameCount, nowNs);
         }
-        // The detours are spread evenly, so only a crowd is a reason to decline them.
-        boolean mayDecline = isRelayOfSender || (isDetourOfSender && context.load.hasCrowd(nowNs));
+        // The detours are spread evenly, so only a crowd or a lack of CPU time is a reason to decline them.
+        boolean mayDecline = isRelayOfSender || (isDetourOfSender && (context.load.hasCrowd(nowNs) || context.lacksSpareCpu()));
         byte[] decline = mayDecline ? context.findDecline(Frames.NO_SHARD, senderLoad, nowNs) : null;
         if (decline != null) {
             context.sendFrame(senderNodeId, decline);

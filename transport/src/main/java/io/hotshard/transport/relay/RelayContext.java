@@ -1,11 +1,13 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayFrame;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the parts of one {@link RelayRouter} share. Thread-safe. */
@@ -13,11 +15,20 @@ final class RelayContext {
     /** How long senders avoid a busy relay. When every node is busy, each attempt only adds packets. */
     static final int BUSY_RETRY_DELAY_MS = 10_000;
 
+    private static final int SATURATED_PERCENT = 78;
+
+    /** With this much steal, relaying would saturate even an idle machine. */
+    private static final int MAX_STOLEN_PERCENT = 45;
+
+    /** A saturated machine still relays for a node with this {@link CrowdLoad}, which its crowd would stop. */
+    private static final int MIN_URGENT_LOAD = 4_096;
+
     final int nodeId;
     final int framesPerSecond;
     final RelayHost host;
     final CrowdLoad load = new CrowdLoad();
     volatile Directory directory = new Directory(0, List.of(), List.of(), RangeMap.divideEqually(1));
+    volatile Supplier<MachineLoad> machine = () -> MachineLoad.UNKNOWN;
     volatile NodeGrid grid = new NodeGrid(directory);
 
     RelayContext(int nodeId, int framesPerSecond, RelayHost host) {
@@ -28,11 +39,25 @@ final class RelayContext {
 
     /** Returns the notice with which this node declines to relay for a node of peerLoad, or null if it accepts. */
     byte @Nullable [] findDecline(int shardId, int peerLoad, long nowNs) {
-        int minLoad = load.getMinRelayedLoad(nowNs);
+        int minLoad = Math.max(load.getMinRelayedLoad(nowNs), lacksSpareCpu() && !directory.getSaleShardIds().contains(shardId) ? MIN_URGENT_LOAD : 0);
         return peerLoad >= minLoad
                 ? null
                 : new RelayFrame(RelayFrame.Kind.DECLINE, shardId, BUSY_RETRY_DELAY_MS, minLoad, new byte[0])
                         .encodeFrame();
+    }
+
+    /** Returns whether relaying would delay this node's replicas. */
+    boolean lacksSpareCpu() {
+        return isSaturated() || (isClusterLarge() && machine.get().stolenPercent() >= MAX_STOLEN_PERCENT);
+    }
+
+    boolean isSaturated() {
+        return isClusterLarge() && machine.get().utilizationPercent() >= SATURATED_PERCENT;
+    }
+
+    /** A small cluster has few packets per call, and no other nodes that could relay instead. */
+    private boolean isClusterLarge() {
+        return !NodeGrid.isFullMesh(directory.getNodeCount());
     }
 
     boolean hasShard(int shardId) {

@@ -1,5 +1,6 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
@@ -8,6 +9,7 @@ import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamConnection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -54,6 +56,11 @@ public final class RelayRouter {
     /** Returns whether, with the default rate, a cluster of nodeCount nodes ever relays the frames between shards. */
     public static boolean canRelayLinks(int nodeCount) {
         return nodeCount > CrowdDetector.MIN_SENDER_COUNT;
+    }
+
+    /** Any thread can call machine. */
+ public void watchMachineLoad(Supplier<MachineLoad> machine) {
+ context.machine = machine;
     }
 
     public void updateDirectory(Directory directory) {
@@ -133,7 +140,7 @@ public final class RelayRouter {
 
     /** See {@link io.hotshard.protocol.PeerNetwork#isCongested}. */
     public boolean isCongested() {
-        return links.isMerging(clock.getMonotonicNs());
+        return links.isMerging(clock.getMonotonicNs()) || (context.isSaturated() && context.directory.canRelay(context.nodeId));
     }
 
     public void handlePeerConnect(int peerNodeId) {

@@ -42,6 +42,7 @@ final class MockRelayHost implements RelayHost, Clock {
     });
 
     final List<SentFrame> sentFrames = new ArrayList<>();
+    int deliveredFrameCount;
     private final List<Runnable> polls = new ArrayList<>();
     private long nowNs = 1;
 
@@ -102,6 +103,6 @@ final class MockRelayHost implements RelayHost, Clock {
 
     @Override
     public void deliverLinkFrame(int sourceNodeId, byte[] frame) {
-        throw new AssertionError("the node has no replica");
+        deliveredFrameCount++;
     }
 }

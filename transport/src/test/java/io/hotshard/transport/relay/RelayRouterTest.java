@@ -29,6 +29,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.hotshard.protocol.MachineLoad;
 
 /** Drives the router of one relay. Nodes 0 to 2 hold the only shard, and node 0 leads it. */
 final class RelayRouterTest {
@@ -174,6 +177,14 @@ final class RelayRouterTest {
         int ownLoad = 1_000 * encodeCall().length / 1024;
         assertEquals(List.of(), collectNotices(3 * ownLoad));
         assertEquals(List.of(Kind.DECLINE), collectNotices(ownLoad));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 70, 30, 1000, false", "300, 85, 0, 1000, true", "300, 40, 60, 1000, true", "300, 85, 60, 10000, false", "8, 85, 60, 1000, false"})
+    void declinesLightLoadOnMachineWithoutSpareCpu(int nodeCount, int utilizationPercent, int stolenPercent, int leaderLoad, boolean expectsDecline) {
+        router.updateDirectory(new Directory(2, Collections.nCopies(nodeCount, ""), List.of(List.of(0, 1, 2)), RangeMap.divideEqually(1)));
+        router.watchMachineLoad(() -> new MachineLoad(3_000, utilizationPercent, stolenPercent));
+        assertEquals(expectsDecline ? List.of(Kind.DECLINE) : List.of(), collectNotices(leaderLoad));
     }
 
     @Test

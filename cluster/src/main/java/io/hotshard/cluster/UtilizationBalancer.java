@@ -1,0 +1,59 @@
+package io.hotshard.cluster;
+
+import io.hotshard.protocol.MachineLoad;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the followers whose machines, even with this leader, would be less utilized than its own. The utilization includes what no
+ * call rate shows: packets, loans, relaying and steal. See journal/design/busy-machines.md.
+ */
+final class UtilizationBalancer {
+    /** A leader moves from minPercent on, if it has expected a gain of minGainPercent for confirmationNs. */
+    private record Rule(int minPercent, int minGainPercent, long confirmationNs) {}
+
+    /** From this utilization on, a small machine delays some calls by hundreds of milliseconds. */
+    private static final Rule SATURATED = new Rule(72, 5, TimeUnit.SECONDS.toNanos(1));
+
+    /** Spreads the leaders after an outage. */
+    private static final Rule LOADED = new Rule(50, 15, TimeUnit.SECONDS.toNanos(5));
+
+    private Map<Integer, Long> gainStartNsByNodeId = Map.of();
+
+    /**
+     * Returns the followers that should lead instead, the best first. Call it periodically.
+     *
+     * @param followers empty unless this replica leads and may move
+     * @param loadShare the part of its machine's utilization that this leader causes
+     */
+    List<Integer> updateDestinations(MachineLoad machine, double loadShare, List<FollowerStatus> followers, long nowNs) {
+        Rule rule = machine.utilizationPercent() >= SATURATED.minPercent ? SATURATED : LOADED;
+        Map<Integer, Double> predictedPercentsByNodeId = new HashMap<>();
+        Map<Integer, Long> newStartNsByNodeId = new HashMap<>();
+        for (FollowerStatus follower : followers) {
+            double percent = predictUtilizationPercent(machine, loadShare, follower.machine());
+            if (machine.utilizationPercent() >= rule.minPercent
+                    && percent <= machine.utilizationPercent() - rule.minGainPercent) {
+                predictedPercentsByNodeId.put(follower.nodeId(), percent);
+                newStartNsByNodeId.put(follower.nodeId(), gainStartNsByNodeId.getOrDefault(follower.nodeId(), nowNs));
+            }
+        }
+        gainStartNsByNodeId = newStartNsByNodeId;
+        return newStartNsByNodeId.entrySet().stream()
+                .filter(entry -> nowNs - entry.getValue() >= rule.confirmationNs)
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparing(predictedPercentsByNodeId::get))
+                .toList();
+    }
+
+    private static double predictUtilizationPercent(MachineLoad source, double loadShare, MachineLoad destination) {
+        return destination.cpuSpeed() == 0
+                ? Double.POSITIVE_INFINITY
+                : destination.utilizationPercent()
+                        + loadShare * source.utilizationPercent() * source.cpuSpeed() / destination.cpuSpeed();
+    }
+}
