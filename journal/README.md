@@ -12,6 +12,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Continuous backup](design/archive.md)
 - [Backups](design/backup.md)
 - [Bulk loading and the size of a node](design/bulk-load.md)
+- [Wallet shards on busy and stolen machines](design/busy-machines.md)
 - [A few busy rows on different shards](design/busy-rows.md)
 - [The call path](design/call-path.md)
 - [Call states, and the stages of the executor](design/call-states.md)

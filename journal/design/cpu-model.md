@@ -67,3 +67,18 @@ At fbe04d6 the crowds of 8 and 320 clients pass, and three checks of the others 
 The scaled model is too optimistic about unbatched clients. On real machines 2,000 of them overloaded the relays, at 23,000
 packets/s on a sampled one, and the cluster paid 7,000 to 23,000 orders/s while the p99 grew to 15 s (one run, not audited). Start from
 `scripts/simulate crowd 1 1`, which has not been run.
+
+## Rented machines
+
+The model passed the tour's rates that 300 real servers failed. It had 3,500 packets/s on an ordinary server, where the real ones had 7,400. It lacked four things, which
+`scripts/simulate rented-tour` has (`RentedMachines`). The other tests keep the earlier costs.
+
+| Quantity | Value | Source |
+|---|---|---|
+| The background | Its full rate at 300 nodes, from 120 clients | It had been scaled for 1,000 nodes, so it was 30% of the real one |
+| Bare TCP acknowledgements | Linux's rules (`TcpAcknowledgements`), at 30 us | A real capture has 22% of them, and the model 31% before [they were delayed](busy-machines.md) |
+| Packet; disk task; call | 80; 150; 3 us, of a core that stands for 1.5 | An ordinary server used 0.8 cores more than when idle |
+| Speed and steal | 0.7 to 1.3 times the costs. Steal is 14% of the demand at the median, and 45% at the 90th percentile | The usage samples of the run |
+
+With 300 nodes, the median server then has 6,900 packets/s and the background a p99 of 230 to 300 ms, against 7,400 and 230 to 510 on the real ones. A zone's loss causes repeated elections and gaps of up to 1.8 s.
+A machine's steal is constant in the model, whereas the real one moves within minutes. It has no packet loss under overload, and so no gaps of 38 s.
