@@ -28,7 +28,7 @@ The first guess had been the hot shards' loans. In the [recalibrated simulator](
 |---|---|
 | `Leader.lacksSuccessor` | If the followers that still responded could not commit without the leader, it waits 15 election timeouts for them instead of one. An arbiter likewise keeps its leader for five. |
 | `MachineLoad` | Each node measures the part of the time in which its CPUs were running or stolen, and followers report it. |
-| `UtilizationBalancer` | A leader predicts a follower's utilization with its own share added, scaled by their speeds. From 72% it moves for a gain of 5 points after 1 s, and from 50% for 15 points after 5 s. |
+| `UtilizationBalancer` | A leader predicts a follower's utilization with its own share added, scaled by their speeds. From 72% it moves for a gain of 5 points after 1 s, and from 50% for 10 points after 5 s. |
 | `RelayContext.lacksSpareCpu` | At 78% utilization or 45% steal, a node of a large cluster declines to relay, except for a sale or more than 4 MiB/s. |
 | `RelayRouter.isCongested` | At 78%, an ordinary node's leaders take the longer batches of a [congested node](congested-nodes.md). |
 | `LinkRelay.answersSale` | A popular shard answers a sale through the sale's relay. It had used its own relays, each of which then sent the hot leader packets of its own. |

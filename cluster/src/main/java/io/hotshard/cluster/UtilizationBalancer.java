@@ -20,7 +20,7 @@ final class UtilizationBalancer {
     private static final Rule SATURATED = new Rule(72, 5, TimeUnit.SECONDS.toNanos(1));
 
     /** Spreads the leaders after an outage. */
-    private static final Rule LOADED = new Rule(50, 15, TimeUnit.SECONDS.toNanos(5));
+    private static final Rule LOADED = new Rule(50, 10, TimeUnit.SECONDS.toNanos(5));
 
     private Map<Integer, Long> gainStartNsByNodeId = Map.of();
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** Each shard has too many calls to count as quiet, and too few to compete for a thread. Packets fill its machine. */
 final class BusyMachineTest {
     private static final int NODE_COUNT = 3;
-    private static final int FRAME_COST_NS = 125_000;
+    private static final int FRAME_COST_NS = 100_000;
 
     @AutoClose
     private final TicketingScenario scenario = new TicketingScenario(1, NODE_COUNT, NODE_COUNT);
