@@ -1,8 +1,8 @@
 package io.hotshard.cluster;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
@@ -127,10 +127,14 @@ final class LeadershipPolicy {
         speeds.updateLogRate(engine.getReplicatedBytes(), nowNs);
         replica.setCpuSpeed(speeds.getReportedSpeed(nowNs));
         replica.setMachineLoad(machine.get());
-        List<FollowerStatus> followers = engine.isServing() ? replica.getStatus().followers() : List.of();
+        List<FollowerStatus> followers =
+                engine.isServing() ? replica.getStatus().followers() : List.of();
         speeds.addSample(followers, load.needsCpu(), nowNs);
         List<Integer> lessUtilizedNodeIds = balancer.updateDestinations(
-                machine.get(), load.computeMachineShare(), load.isUtilizationCurrent(nowNs) ? followers : List.of(), nowNs);
+                machine.get(),
+                load.computeMachineShare(),
+                load.isUtilizationCurrent(nowNs) ? followers : List.of(),
+                nowNs);
         hadBusierLeader = load.hasBusierLeader();
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
@@ -168,7 +172,8 @@ final class LeadershipPolicy {
     /** Returns whether a transfer has started. It avoids a thread with busier leaders, from which this one would return. */
     private boolean moveToLessUtilizedNode(List<Integer> nodeIds, long nowNs) {
         for (int nodeId : nodeIds) {
-            String reason = "its machine has utilizationPercent=" + machine.get().utilizationPercent();
+            String reason =
+                    "its machine has utilizationPercent=" + machine.get().utilizationPercent();
             if (load.canDepartForBalance(nowNs) && startTransfer(nodeId, load.getCompetingCallsPerSecond(), reason)) {
                 load.recordDeparture(nowNs);
                 return true;

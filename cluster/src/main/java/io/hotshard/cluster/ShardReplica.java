@@ -1,6 +1,5 @@
 package io.hotshard.cluster;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.archive.ArchiveService;
@@ -25,6 +24,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.CommitPoint;
 import io.hotshard.replication.Members;
@@ -41,11 +41,10 @@ import io.hotshard.storage.log.SegmentedLog;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

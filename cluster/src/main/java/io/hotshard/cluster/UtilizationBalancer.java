@@ -30,7 +30,8 @@ final class UtilizationBalancer {
      * @param followers empty unless this replica leads and may move
      * @param loadShare the part of its machine's utilization that this leader causes
      */
-    List<Integer> updateDestinations(MachineLoad machine, double loadShare, List<FollowerStatus> followers, long nowNs) {
+    List<Integer> updateDestinations(
+            MachineLoad machine, double loadShare, List<FollowerStatus> followers, long nowNs) {
         Rule rule = machine.utilizationPercent() >= SATURATED.minPercent ? SATURATED : LOADED;
         Map<Integer, Double> predictedPercentsByNodeId = new HashMap<>();
         Map<Integer, Long> newStartNsByNodeId = new HashMap<>();

@@ -28,12 +28,14 @@ final class UtilizationBalancerTest {
         "3000, 85, 1200, 30, -1",
         "3000, 85, 0, 0, -1"
     })
-    void namesFollowerAfterExpectedSeconds(int speed, int percent, int followerSpeed, int followerPercent, int expectedSecond) {
+    void namesFollowerAfterExpectedSeconds(
+            int speed, int percent, int followerSpeed, int followerPercent, int expectedSecond) {
         MachineLoad machine = new MachineLoad(speed, percent, 0);
         List<FollowerStatus> followers = List.of(createFollower(1, followerSpeed, followerPercent));
         int firstSecond = -1;
         for (int second = 0; second < 10 && firstSecond < 0; second++) {
-            if (!balancer.updateDestinations(machine, 0.5, followers, second * SECOND_NS).isEmpty()) {
+            if (!balancer.updateDestinations(machine, 0.5, followers, second * SECOND_NS)
+                    .isEmpty()) {
                 firstSecond = second;
             }
         }

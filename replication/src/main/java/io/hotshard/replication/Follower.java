@@ -178,7 +178,9 @@ final class Follower implements Role {
         lastSequence = Math.max(lastSequence, sequence);
         // The followers' last frames can be one heartbeat apart; the first to time out must find the others willing.
         leaderLiveUntilNs = context.getNowNs()
-                + (context.options.arbiter() ? ARBITER_TIMEOUT_FACTOR * context.electionTimeoutNs : context.electionTimeoutNs * 3 / 4);
+                + (context.options.arbiter()
+                        ? ARBITER_TIMEOUT_FACTOR * context.electionTimeoutNs
+                        : context.electionTimeoutNs * 3 / 4);
         resetElectionTimer();
     }
 
@@ -348,7 +350,7 @@ final class Follower implements Role {
                 frameAssembler.getLastSequence(),
                 context.getCompetingLoad(),
                 context.getCpuSpeed(),
- context.getMachineLoad());
+                context.getMachineLoad());
     }
 
     @Override

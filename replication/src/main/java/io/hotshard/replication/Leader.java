@@ -16,7 +16,6 @@ final class Leader implements Role {
     /** A leader without a possible successor waits this many election timeouts for a slow follower. */
     private static final int SLOW_QUORUM_TIMEOUT_FACTOR = 15;
 
-
     private final ReplicaContext context;
     private final Log log;
     private final Applier applier;

@@ -1,11 +1,11 @@
 package io.hotshard.replication;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
@@ -333,7 +333,7 @@ final class MessageCodec {
         writer.writeInt(response.cpuSpeed());
         writer.writeInt(response.machine().cpuSpeed());
         writer.writeInt(response.machine().utilizationPercent());
- writer.writeInt(response.machine().stolenPercent());
+        writer.writeInt(response.machine().stolenPercent());
     }
 
     private static AppendResponse readAppendResponse(ByteReader reader, Header header) {

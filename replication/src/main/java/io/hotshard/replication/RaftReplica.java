@@ -1,9 +1,9 @@
 package io.hotshard.replication;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;

@@ -1,7 +1,7 @@
 package io.hotshard.replication;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;

@@ -46,5 +46,11 @@ public record ReplicaStatus(
 
     /** The leader's view of a follower. cpuSpeed is how fast that would be as a leader, or 0 if unknown. */
     public record FollowerStatus(
-            int nodeId, boolean reachable, boolean verified, boolean caughtUp, long lagEntries, int cpuSpeed, MachineLoad machine) {}
+            int nodeId,
+            boolean reachable,
+            boolean verified,
+            boolean caughtUp,
+            long lagEntries,
+            int cpuSpeed,
+            MachineLoad machine) {}
 }

@@ -1,7 +1,7 @@
 package io.hotshard.replication;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.Header;
@@ -380,7 +380,7 @@ final class Replicator {
             nearlyFull = response.nearlyFull();
             competingLoad = response.competingLoad();
             cpuSpeed = response.cpuSpeed();
-        machine = response.machine();
+            machine = response.machine();
             diskState = response.diskState();
             entrySpaceBytes = response.entrySpaceBytes();
             freeingSpace = response.freeingSpace();

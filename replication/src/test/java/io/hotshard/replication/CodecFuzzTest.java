@@ -1,10 +1,10 @@
 package io.hotshard.replication;
 
-import io.hotshard.protocol.MachineLoad;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
@@ -72,7 +72,8 @@ final class CodecFuzzTest {
                         false,
                         0,
                         5,
-                        3_000, new MachineLoad(2_500, 60, 10)),
+                        3_000,
+                        new MachineLoad(2_500, 60, 10)),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),
                 new Refusal(header, 2, Refusal.Reason.SUPERSEDED),

@@ -95,7 +95,9 @@ final class ElectionTest {
         TestCluster cluster = TestCluster.startCluster(seed, 3);
         cluster.addedDelayMs = _ -> 300;
         cluster.getNode(0).losePower();
-        cluster.waitUntil(10_000, () -> cluster.getNode(1).isServing() || cluster.getNode(2).isServing());
+        cluster.waitUntil(
+                10_000,
+                () -> cluster.getNode(1).isServing() || cluster.getNode(2).isServing());
         TestNode leader = cluster.findLeader();
         long term = leader.replica.getTerm();
         cluster.runForMs(5_000);

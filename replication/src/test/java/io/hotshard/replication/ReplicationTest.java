@@ -1,6 +1,5 @@
 package io.hotshard.replication;
 
-import io.hotshard.protocol.MachineLoad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -10,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.Header;
@@ -309,7 +309,8 @@ final class ReplicationTest {
                         false,
                         0,
                         0,
-                        0, MachineLoad.UNKNOWN));
+                        0,
+                        MachineLoad.UNKNOWN));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();
             for (Message message : messages) {

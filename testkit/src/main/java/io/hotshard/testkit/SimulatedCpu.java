@@ -134,7 +134,8 @@ final class SimulatedCpu {
             double fraction = (busyNs - startBusyNs) / (UTILIZATION_SAMPLE_NS * (1 - stealFraction));
             utilizationSamples.add((int) (SATURATED_UTILIZATION_PERCENT * Math.min(1, fraction)));
             if (utilizationSamples.size() == UTILIZATION_SAMPLE_COUNT) {
-                utilizationPercent = utilizationSamples.stream().sorted().toList().get(UTILIZATION_SAMPLE_COUNT / 2);
+                utilizationPercent =
+                        utilizationSamples.stream().sorted().toList().get(UTILIZATION_SAMPLE_COUNT / 2);
                 utilizationSamples.remove();
             }
             startUtilizationMeter();
@@ -142,7 +143,7 @@ final class SimulatedCpu {
     }
 
     MachineLoad getMachineLoad() {
- return new MachineLoad(getMeasuredSpeed(), utilizationPercent, (int) (100 * stealFraction));
+        return new MachineLoad(getMeasuredSpeed(), utilizationPercent, (int) (100 * stealFraction));
     }
 
     /** Makes all work take factor times as long, without a change of the CPU's speed. */
@@ -159,7 +160,9 @@ final class SimulatedCpu {
     }
 
     private int getMeasuredSpeed() {
-        return events.getMonotonicNs() < measurementEndNs ? previousSpeed : (int) (NOMINAL_SPEED * (1 - stealFraction) / slowdown);
+        return events.getMonotonicNs() < measurementEndNs
+                ? previousSpeed
+                : (int) (NOMINAL_SPEED * (1 - stealFraction) / slowdown);
     }
 
     private void startSpeedMeasurement() {

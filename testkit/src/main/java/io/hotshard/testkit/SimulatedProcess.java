@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.FinalizedVersion;
@@ -14,6 +13,7 @@ import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.transport.relay.RelayHost;
@@ -144,7 +144,7 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
 
     @Override
     public MachineLoad getMachineLoad() {
- return node.getCpu().getMachineLoad();
+        return node.getCpu().getMachineLoad();
     }
 
     @Override

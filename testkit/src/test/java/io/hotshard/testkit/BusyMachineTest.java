@@ -32,6 +32,7 @@ final class BusyMachineTest {
 
     @Test
     void spreadsLeadersAfterAnOutage() {
+        nodes.subList(0, NODE_COUNT - 1).forEach(node -> node.getCpu().setSlowdown(1.2));
         nodes.getLast().pauseProcess();
         runDeposits(1_000);
         nodes.getLast().resumeProcess();
@@ -53,7 +54,9 @@ final class BusyMachineTest {
     }
 
     private List<Long> listTerms() {
-        return scenario.cluster.getShards().stream().map(SimulatedShard::getTerm).toList();
+        return scenario.cluster.getShards().stream()
+                .map(SimulatedShard::getTerm)
+                .toList();
     }
 
     private List<Integer> countLeadersByNode() {

@@ -1,10 +1,10 @@
 package io.hotshard.cluster.node;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.agent.NodeHost;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;

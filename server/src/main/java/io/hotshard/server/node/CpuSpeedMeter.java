@@ -75,13 +75,18 @@ final class CpuSpeedMeter implements AutoCloseable {
                 * (100 - stolenPercent)
                 * (100 - (contendedPercent >= MIN_CONTENDED_PERCENT ? contendedPercent : 0))
                 / 10_000;
-        samples.add(new Sample(Math.clamp(speed, 1, Short.MAX_VALUE), stolenPercent, contendedPercent, interval.computeUtilizationPercent()));
+        samples.add(new Sample(
+                Math.clamp(speed, 1, Short.MAX_VALUE),
+                stolenPercent,
+                contendedPercent,
+                interval.computeUtilizationPercent()));
         if (samples.size() == SAMPLE_COUNT) {
             status = new CpuStatus(
                     computeMedian(Sample::speed),
                     computeMedian(Sample::stolenPercent),
                     computeMedian(Sample::contendedPercent));
- machineLoad = new MachineLoad(status.speed(), computeMedian(Sample::utilizationPercent), status.stolenPercent());
+            machineLoad =
+                    new MachineLoad(status.speed(), computeMedian(Sample::utilizationPercent), status.stolenPercent());
             samples.remove();
         }
     }

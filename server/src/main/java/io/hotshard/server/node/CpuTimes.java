@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
  * @param stolenNs the time that a hypervisor did not schedule runnable CPUs, summed likewise
  * @param machineIdleNs the remaining time of the CPUs
  */
-record CpuTimes(long elapsedNs, long processNs, long machineBusyNs, long stolenNs, long machineIdleNs, List<LoopTimes> loops) {
+record CpuTimes(
+        long elapsedNs, long processNs, long machineBusyNs, long stolenNs, long machineIdleNs, List<LoopTimes> loops) {
     /** waitNs is the time that an event loop's thread was runnable without a CPU, also because of a cgroup quota. */
     record LoopTimes(long runNs, long waitNs) {}
 
@@ -21,7 +22,7 @@ record CpuTimes(long elapsedNs, long processNs, long machineBusyNs, long stolenN
                 processNs - earlier.processNs,
                 machineBusyNs - earlier.machineBusyNs,
                 stolenNs - earlier.stolenNs,
- machineIdleNs - earlier.machineIdleNs,
+                machineIdleNs - earlier.machineIdleNs,
                 IntStream.range(0, loops.size())
                         .mapToObj(index -> new LoopTimes(
                                 loops.get(index).runNs - earlier.loops.get(index).runNs,

@@ -40,7 +40,7 @@ final class CpuTimesReader {
                 system.getProcessCpuTime(),
                 TICK_NS * (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6]),
                 TICK_NS * ticks[7],
- TICK_NS * (ticks[3] + ticks[4]),
+                TICK_NS * (ticks[3] + ticks[4]),
                 loopFiles.stream()
                         .map(file -> readNumbers(file, 2))
                         .map(timesNs -> new LoopTimes(timesNs[0], timesNs[1]))

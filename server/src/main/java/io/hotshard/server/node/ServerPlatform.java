@@ -1,6 +1,5 @@
 package io.hotshard.server.node;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
@@ -15,6 +14,7 @@ import io.hotshard.cluster.node.NodePlatform;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaDriver;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.ClusterSettings;
 import io.hotshard.server.config.ConfigurationException;
@@ -238,7 +238,7 @@ final class ServerPlatform implements NodePlatform {
 
     @Override
     public MachineLoad getMachineLoad() {
- return speedMeter.getMachineLoad();
+        return speedMeter.getMachineLoad();
     }
 
     @Override

@@ -19,7 +19,8 @@ final class CpuTimesTest {
     })
     void countsOnlyWaitsThatOwnThreadsCannotCause(
             String scenario, int coreCount, long processNs, long runNs, long waitNs, int expectedPercent) {
-        CpuTimes times = new CpuTimes(100, processNs, 0, 0, 0, List.of(new LoopTimes(0, 0), new LoopTimes(runNs, waitNs)));
+        CpuTimes times =
+                new CpuTimes(100, processNs, 0, 0, 0, List.of(new LoopTimes(0, 0), new LoopTimes(runNs, waitNs)));
 
         assertEquals(expectedPercent, times.computeContendedPercent(coreCount), scenario);
     }

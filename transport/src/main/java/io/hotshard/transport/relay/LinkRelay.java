@@ -81,7 +81,9 @@ final class LinkRelay {
     void sendFrame(int targetNodeId, byte[] frame, long nowNs) {
         Peer target = peers.getValue(targetNodeId);
         boolean isSmall = frame.length <= MAX_RELAYED_FRAME_BYTES;
-        int relayNodeId = isSmall && !answersSale(targetNodeId, nowNs) ? relays.selectRelay(targetNodeId, target.relayFailureCount, nowNs) : Frames.NO_NODE;
+        int relayNodeId = isSmall && !answersSale(targetNodeId, nowNs)
+                ? relays.selectRelay(targetNodeId, target.relayFailureCount, nowNs)
+                : Frames.NO_NODE;
         if (relayNodeId != Frames.NO_NODE) {
             // The relays of one row reach the target through the same node, so a failure also changes the second hop.
             boolean usesAlternatePath = target.relayFailureCount % 2 == 1;
@@ -161,7 +163,8 @@ final class LinkRelay {
             uplinks.startRound(senderNodeId, ownerFrameCount, nowNs);
         }
         // The detours are spread evenly, so only a crowd or a lack of CPU time is a reason to decline them.
-        boolean mayDecline = isRelayOfSender || (isDetourOfSender && (context.load.hasCrowd(nowNs) || context.lacksSpareCpu()));
+        boolean mayDecline =
+                isRelayOfSender || (isDetourOfSender && (context.load.hasCrowd(nowNs) || context.lacksSpareCpu()));
         byte[] decline = mayDecline ? context.findDecline(Frames.NO_SHARD, senderLoad, nowNs) : null;
         if (decline != null) {
             context.sendFrame(senderNodeId, decline);

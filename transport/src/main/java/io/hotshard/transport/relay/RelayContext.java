@@ -1,9 +1,9 @@
 package io.hotshard.transport.relay;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayFrame;
 import java.util.List;
@@ -39,7 +39,9 @@ final class RelayContext {
 
     /** Returns the notice with which this node declines to relay for a node of peerLoad, or null if it accepts. */
     byte @Nullable [] findDecline(int shardId, int peerLoad, long nowNs) {
-        int minLoad = Math.max(load.getMinRelayedLoad(nowNs), lacksSpareCpu() && !directory.getSaleShardIds().contains(shardId) ? MIN_URGENT_LOAD : 0);
+        int minLoad = Math.max(
+                load.getMinRelayedLoad(nowNs),
+                lacksSpareCpu() && !directory.getSaleShardIds().contains(shardId) ? MIN_URGENT_LOAD : 0);
         return peerLoad >= minLoad
                 ? null
                 : new RelayFrame(RelayFrame.Kind.DECLINE, shardId, BUSY_RETRY_DELAY_MS, minLoad, new byte[0])

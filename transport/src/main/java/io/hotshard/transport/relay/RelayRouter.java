@@ -1,9 +1,9 @@
 package io.hotshard.transport.relay;
 
-import io.hotshard.protocol.MachineLoad;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamConnection;
@@ -59,8 +59,8 @@ public final class RelayRouter {
     }
 
     /** Any thread can call machine. */
- public void watchMachineLoad(Supplier<MachineLoad> machine) {
- context.machine = machine;
+    public void watchMachineLoad(Supplier<MachineLoad> machine) {
+        context.machine = machine;
     }
 
     public void updateDirectory(Directory directory) {
@@ -140,7 +140,8 @@ public final class RelayRouter {
 
     /** See {@link io.hotshard.protocol.PeerNetwork#isCongested}. */
     public boolean isCongested() {
-        return links.isMerging(clock.getMonotonicNs()) || (context.isSaturated() && context.directory.canRelay(context.nodeId));
+        return links.isMerging(clock.getMonotonicNs())
+                || (context.isSaturated() && context.directory.canRelay(context.nodeId));
     }
 
     public void handlePeerConnect(int peerNodeId) {

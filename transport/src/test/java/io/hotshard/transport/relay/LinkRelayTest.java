@@ -77,12 +77,15 @@ final class LinkRelayTest {
         }
         ByteWriter payload = new ByteWriter();
         new RoutedLinkFrame(SALE_NODE_ID, ORDINARY_NODE_ID, Reason.SOURCE_BUSY, 1, encodeLinkFrame()).encode(payload);
-        router.receivePeerFrame(TARGET_NODE_ID, new RelayFrame(Kind.LINKS, Frames.NO_SHARD, 0, 0, payload.toByteArray()).encodeFrame());
+        router.receivePeerFrame(
+                TARGET_NODE_ID, new RelayFrame(Kind.LINKS, Frames.NO_SHARD, 0, 0, payload.toByteArray()).encodeFrame());
         assertTrue(router.offerLinkFrame(SALE_NODE_ID, encodeLinkFrame()));
         host.advanceMs(10);
 
         assertEquals(1, host.deliveredFrameCount);
-        assertEquals(List.of(TARGET_NODE_ID), host.sentFrames.stream().map(SentFrame::nodeId).toList());
+        assertEquals(
+                List.of(TARGET_NODE_ID),
+                host.sentFrames.stream().map(SentFrame::nodeId).toList());
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.protocol.RelayFrame;
@@ -31,7 +32,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.hotshard.protocol.MachineLoad;
 
 /** Drives the router of one relay. Nodes 0 to 2 hold the only shard, and node 0 leads it. */
 final class RelayRouterTest {
@@ -180,9 +180,17 @@ final class RelayRouterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"300, 70, 30, 1000, false", "300, 85, 0, 1000, true", "300, 40, 60, 1000, true", "300, 85, 60, 10000, false", "8, 85, 60, 1000, false"})
-    void declinesLightLoadOnMachineWithoutSpareCpu(int nodeCount, int utilizationPercent, int stolenPercent, int leaderLoad, boolean expectsDecline) {
-        router.updateDirectory(new Directory(2, Collections.nCopies(nodeCount, ""), List.of(List.of(0, 1, 2)), RangeMap.divideEqually(1)));
+    @CsvSource({
+        "300, 70, 30, 1000, false",
+        "300, 85, 0, 1000, true",
+        "300, 40, 60, 1000, true",
+        "300, 85, 60, 10000, false",
+        "8, 85, 60, 1000, false"
+    })
+    void declinesLightLoadOnMachineWithoutSpareCpu(
+            int nodeCount, int utilizationPercent, int stolenPercent, int leaderLoad, boolean expectsDecline) {
+        router.updateDirectory(new Directory(
+                2, Collections.nCopies(nodeCount, ""), List.of(List.of(0, 1, 2)), RangeMap.divideEqually(1)));
         router.watchMachineLoad(() -> new MachineLoad(3_000, utilizationPercent, stolenPercent));
         assertEquals(expectsDecline ? List.of(Kind.DECLINE) : List.of(), collectNotices(leaderLoad));
     }
