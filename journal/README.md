@@ -184,6 +184,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Clocks and ids
 
+- [An archive's cut silently ended at a period of wrong clocks](bugs/clocks-and-ids/archive-cut-after-wrong-clocks.md)
 - [A clock step expired recent results below a wrong floor of a1e7bf5d](bugs/clocks-and-ids/clock-step-below-old-floor.md)
 - [A clock step deleted the parts of an upload in progress](bugs/clocks-and-ids/clock-step-deletes-upload.md)
 - [Interval loans kept IDs needlessly, and starved calls that select a row by the time](bugs/clocks-and-ids/interval-loan-regressions.md)

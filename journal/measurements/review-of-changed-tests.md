@@ -22,3 +22,22 @@ Two mechanisms had no test. Each new one fails when its line is removed.
 |---|---|
 | A waiting call leaves its answered groups (24eca4d4) | `SeveralOwnersLoanTest.retainsNoFinishedCallOfItsGroupDuringOutageOfOtherOwner` |
 | A recovering shard takes the lineage from a claim report | `RangeRecoveryScenarioTest.recordsSchemasOfLostArrivalBeforeItsRows` |
+
+## Between e3b10918 and 6538c8e0
+
+Another model that had written none of them read the changes of 63 test files, and the history of `TourTest`. Those not listed only gained cases or followed a rename.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TourTest` | The outage lasts 35 s instead of 3 s | **Lost a case**: a zone that returns while the controller still places arbiters. `ShortZoneOutageTest` has the former steps, seed and limits, and passes. |
+| `ZonePolicyTest`, `ZoneAvoidanceTest` | Packet loss lasts 21 and 30 s instead of 1 and 10 s | On purpose: only lasting loss counts. The negative cases grew from 10 to 30 s with it, or they would have become vacuous. |
+| `AccessTest` | Compares responses for five scopes, instead of each route's declared access | Stricter |
+| `SchemaComparisonTest` | Accepts a rollback past an enum constant | On purpose. It now requires that the constant's index stays reserved. |
+| `CodecsTest` | Refuses a `double` key instead of a `String` key | On purpose: string keys are valid |
+| `DeployRemnantTest` | One more deploy, since the previous jar is kept | Stricter |
+| `HotKeyDetectorTest` | Two more assertions | Stricter |
+| `console.test.ts` | The hot partition gets writes instead of reads | Sound: identical reads merge, and no longer make a partition hot |
+| `WitnessCheckTest` | No delay after a crash | Stricter |
+| `DeferredFollowerTest` | A case is deleted | Its mechanism was reverted in ebbb36f3 |
+| `FingerprintsTest` | Another constant | The format is unreleased. The released one's constant is unchanged. |
+| `ReleasedWrongTimeTest` | None in that range | Its earlier change requires `reset-expiry-floor`, on purpose |

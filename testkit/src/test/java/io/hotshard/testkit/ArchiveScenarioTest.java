@@ -1,5 +1,7 @@
 package io.hotshard.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.INCREMENT_LATER;
@@ -105,6 +107,37 @@ final class ArchiveScenarioTest {
         }
 
         assertEquals(Map.of(), readCounts(null));
+    }
+
+    @ParameterizedTest(name = "offsetMs={0}")
+    @ValueSource(longs = {3_600_000, -3_600_000})
+    void restoresExactlyTheTimesBeforeAndAfterWrongClocks(long offsetMs) throws IOException {
+        renewalBytes = 1;
+        startWorkers();
+        List<Long> earlierTimesMs = archiveIncrements(4);
+        long startMs = getOnlyInterval().startMs();
+        setNodeClockOffset(offsetMs);
+        int wrongTimeCount = offsetMs > 0 ? 4 : 0;
+        archiveIncrements(wrongTimeCount);
+        for (int count = 0; count < 12; count++) {
+            archiveAllSlices();
+        }
+        assertCounts(4 + wrongTimeCount, null);
+
+        setNodeClockOffset(0);
+        archiveAllSlices();
+        archiveAllSlices();
+        assertCounts(4 + wrongTimeCount, scenario.cluster.getEvents().getWallTimeMs() - 100);
+        workers.removeFirst().close();
+        workers.addFirst(startWorker(0));
+        List<Long> laterTimesMs = archiveIncrements(4);
+
+        for (int count = 1; count <= 4; count++) {
+            assertCounts(count, earlierTimesMs.get(count - 1));
+            assertCounts(4 + wrongTimeCount + count, laterTimesMs.get(count - 1));
+        }
+        assertCounts(8 + wrongTimeCount, null);
+        assertEquals(startMs, getOnlyInterval().startMs());
     }
 
     @Test
@@ -415,6 +448,15 @@ final class ArchiveScenarioTest {
 
     private void incrementBothCounters() {
         scenario.sendCall(INCREMENT, HOME, homeCounter, ownerCounter).awaitResult();
+    }
+
+    private void setNodeClockOffset(long offsetMs) {
+        scenario.setWallOffsetMs(offsetMs);
+        scenario.cluster.runFor(2_000);
+    }
+
+    private void assertCounts(long expectedCount, Long timeMs) throws IOException {
+        assertEquals(Map.of(homeCounter, expectedCount, ownerCounter, expectedCount), readCounts(timeMs));
     }
 
     private Interval getOnlyInterval() throws IOException {

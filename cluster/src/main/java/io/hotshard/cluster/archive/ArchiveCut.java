@@ -50,7 +50,8 @@ public final class ArchiveCut implements AutoCloseable {
     public BackupManifest writeBackup(
             FileSystem files, long backupId, Map<String, Attachment> extraAttachments, TaskRunner runner)
             throws IOException {
-        runner.runTasks(windowsByShardId.values(), window -> window.loadEntriesBefore(timeMs));
+        boolean isLatest = timeMs == view.listIntervals().getLast().endMs();
+        runner.runTasks(windowsByShardId.values(), window -> window.loadEntriesBefore(timeMs, isLatest));
         shortenLogs();
         List<BackupPublisher.CutShard> shards = new ArrayList<>();
         try {

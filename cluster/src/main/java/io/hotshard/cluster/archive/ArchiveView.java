@@ -41,12 +41,12 @@ final class ArchiveView {
                                 head.last()
                                         .getPart(chain.shardId(), chain.chainId())
                                         .throughMs());
-                long startMs =
-                        chain.bases().stream().mapToLong(Base::timeMs).min().orElseThrow() + 1;
+                long startMs = findFirstBaseTimeMs(chain) + 1;
+                long endMs = TimeReversal.raiseTime(chain.timeReversals(), Long.MAX_VALUE, end.throughMs());
                 chainsByShardId
                         .computeIfAbsent(chain.shardId(), _ -> new ArrayList<>())
                         .add(new ChainView(
-                                head.stream(), chain, end.sequence(), new Interval(startMs, end.throughMs())));
+                                head.stream(), chain, end.sequence(), new Interval(startMs, endMs)));
             }
         }
     }
@@ -114,6 +114,14 @@ final class ArchiveView {
 
     List<String> getIsolatedPartitions() {
         return heads.getFirst().catalog().isolatedPartitions();
+    }
+
+    /** A later base has the least time if the first was copied while the clocks were ahead. */
+    private static long findFirstBaseTimeMs(Chain chain) {
+        return chain.bases().stream()
+                .skip(1)
+                .mapToLong(base -> TimeReversal.raiseTime(chain.timeReversals(), base.index(), base.timeMs()))
+                .reduce(chain.bases().getFirst().timeMs(), Math::min);
     }
 
     private static Stream<ArchivedApplication> streamValidApplications(StreamCatalog catalog, long timeMs) {

@@ -153,8 +153,7 @@ public final class ArchiveWorker implements AutoCloseable {
         for (Chain chain : head.catalog().chains()) {
             if (chain.end() == null) {
                 ShardPart part = head.checkpoint().getPart(chain.shardId(), chain.chainId());
-                tailsByShardId.put(
-                        chain.shardId(), new ChainTail(part, head.checkpoint().readSystemRows(part), catalog));
+                addTail(part, head.checkpoint().readSystemRows(part));
             }
         }
         for (sequence = checkpointSequence + 1; sequence <= head.last().header().sequence(); sequence++) {
@@ -175,7 +174,7 @@ public final class ArchiveWorker implements AutoCloseable {
             Base emptyBase =
                     new Base(null, 0, Long.MIN_VALUE, resources.wallTimeMs().getAsLong(), sequence, 0);
             startChain(
-                    new Chain(shardId, sequence, List.of(), Long.MAX_VALUE, List.of(emptyBase), null),
+                    new Chain(shardId, sequence, List.of(), Long.MAX_VALUE, List.of(emptyBase), List.of(), null),
                     new BatchFormat().takeBatch());
         } else if (tail == null || needsRenewal(tail)) {
             bases.requestBase(new BaseCopier.Request(
@@ -239,7 +238,7 @@ public final class ArchiveWorker implements AutoCloseable {
                             sequence,
                             result.barrier().claims(),
                             result.barrier().idOriginMs(),
-                            List.of(base),
+                            List.of(base), List.of(),
                             null),
                     result.systemRows());
             LOGGER.info("shardId={} has a base of sizeBytes={}", shardId, base.getSizeBytes());
@@ -258,7 +257,11 @@ public final class ArchiveWorker implements AutoCloseable {
         Base base = chain.bases().getFirst();
         ShardPart start = new ShardPart(chain.shardId(), sequence, base.index(), 0, base.timeMs(), 0, null, null);
         catalog.addChain(chain);
-        tailsByShardId.put(chain.shardId(), new ChainTail(start, systemRows, catalog));
+        addTail(start, systemRows);
+    }
+
+    private void addTail(ShardPart start, byte[] systemRows) {
+        tailsByShardId.put(start.shardId(), new ChainTail(start, systemRows, catalog, resources.wallTimeMs()));
     }
 
     /**
@@ -307,6 +310,8 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     private void writeObject() throws IOException {
+        tailsByShardId.forEach((shardId, tail) ->
+                catalog.updateOpenChain(shardId, chain -> chain.withTimeReversals(tail.getTimeReversals())));
         List<ChainTail> endedTails = tailsByShardId.values().stream()
                 .filter(tail -> tail.getEndReason() != null)
                 .toList();

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.archive;
 
+import java.util.function.LongSupplier;
 import io.hotshard.cluster.archive.LogObject.ShardPart;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
@@ -27,9 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The end of a growing {@link Chain}: its system rows, and the entries for the next log object. One thread at a time. */
 final class ChainTail implements AutoCloseable {
+    /** A barrier's time is not logged, and later batches can commit with it. So it can differ from theirs without a reversal. */
+    private static final long MAX_BARRIER_ERROR_MS = 30_000;
+
     private final int shardId;
     private final long chainId;
     private final CatalogEditor catalog;
+    private final LongSupplier wallTimeMs;
+    private final List<TimeReversal> timeReversals;
     private final RowStore systemRows = new OffHeapRowStore();
     private final List<LogEntry> unwrittenEntries = new ArrayList<>();
     private HistoryPosition position;
@@ -42,10 +48,12 @@ final class ChainTail implements AutoCloseable {
     private @Nullable String endReason;
 
     /** rowsBatch has the system rows at start.index. */
-    ChainTail(ShardPart start, byte[] rowsBatch, CatalogEditor catalog) {
+    ChainTail(ShardPart start, byte[] rowsBatch, CatalogEditor catalog, LongSupplier wallTimeMs) {
         this.shardId = start.shardId();
         this.chainId = start.chainId();
         this.catalog = catalog;
+        this.wallTimeMs = wallTimeMs;
+        timeReversals = new ArrayList<>(catalog.getOpenChain(shardId).timeReversals());
         BatchFormat.applyBatch(rowsBatch, new RowStoreSink(systemRows));
         position = StoredHistory.readPosition(systemRows);
         counters = BatchCounters.readFrom(systemRows);
@@ -73,6 +81,10 @@ final class ChainTail implements AutoCloseable {
 
     long getThroughMs() {
         return throughMs;
+    }
+
+    List<TimeReversal> getTimeReversals() {
+        return List.copyOf(timeReversals);
     }
 
     boolean hasUnwrittenEntries() {
@@ -119,7 +131,9 @@ final class ChainTail implements AutoCloseable {
             pendingBarrier = client.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
         }
         if (pendingBarrier != null && containsPosition(pendingBarrier.position())) {
-            throughMs = Math.max(pendingBarrier.timeMs(), counters.timeMs());
+            if (pendingBarrier.commitIndex() >= index) {
+                applyBarrierTime(pendingBarrier.timeMs());
+            }
             pendingBarrier = null;
         } else if (index > startIndex) {
             pendingBarrier = null;
@@ -196,6 +210,8 @@ final class ChainTail implements AutoCloseable {
                 return;
             }
             applyBatch(batch);
+        } else if (endsWithReversal()) {
+            timeReversals.add(timeReversals.removeLast().withIndex(index + 1));
         }
         index++;
         logBytes += entry.payload().length;
@@ -222,7 +238,29 @@ final class ChainTail implements AutoCloseable {
         }
         catalog.recordUses(batch.dependenciesByShardId().keySet(), next.timeMs());
         position = batch.summary().getPosition(position);
+        if ((next.timeMs() < counters.timeMs() && !endsWithReversal()) || isFarBehind(next.timeMs())) {
+            recordReversal(next.timeMs());
+        }
         counters = next;
         throughMs = next.timeMs();
+    }
+
+    private void applyBarrierTime(long timeMs) {
+        if (isFarBehind(timeMs)) {
+            recordReversal(timeMs);
+        }
+        throughMs = endsWithReversal() ? timeMs : Math.max(timeMs, counters.timeMs());
+    }
+
+    private boolean isFarBehind(long timeMs) {
+        return timeMs + MAX_BARRIER_ERROR_MS < throughMs;
+    }
+
+    private void recordReversal(long toMs) {
+        timeReversals.add(TimeReversal.classifyReversal(index, throughMs, toMs, wallTimeMs.getAsLong()));
+    }
+
+    private boolean endsWithReversal() {
+        return !timeReversals.isEmpty() && timeReversals.getLast().index() == index;
     }
 }

@@ -57,14 +57,17 @@ final class LogWindow implements AutoCloseable {
         return view.chain();
     }
 
-    /** Includes the archived batches before timeMs. */
-    void loadEntriesBefore(long timeMs) throws IOException {
+    /** Includes the archived batches before timeMs. isLatest tells whether that is the last restorable time. */
+    void loadEntriesBefore(long timeMs, boolean isLatest) throws IOException {
+        BiPredicate<Long, Long> precedesCut = (index, batchTimeMs) ->
+                TimeReversal.precedesCut(getChain().timeReversals(), index, batchTimeMs, timeMs, isLatest);
         long lowSequence = firstSequence;
         long highSequence = view.lastSequence();
-        // The first probe is the last object, since a time that was wrong breaks the order of earlier ones.
+        // The first probe is the last object, which ends the search for most cuts of the latest time.
         for (long probe = highSequence; lowSequence < highSequence; probe = (lowSequence + highSequence + 1) / 2) {
             LogObject object = readNearbyHeader(probe, lowSequence + 1, highSequence);
-            if (getPart(object).batchTimeMs() < timeMs) {
+            ShardPart part = getPart(object);
+            if (precedesCut.test(part.index(), part.batchTimeMs())) {
                 lowSequence = object.header().sequence();
             } else {
                 highSequence = object.header().sequence() - 1;
@@ -72,7 +75,7 @@ final class LogWindow implements AutoCloseable {
         }
         loadSteps(
                 readHeader(lowSequence).header().checkpointSequence(), Math.min(lowSequence + 1, view.lastSequence()));
-        dropStepsFrom(findStep(1, batch -> batch.summary().getCounters().timeMs() >= timeMs));
+        dropStepsFrom(findStep(1, (index, batch) -> !precedesCut.test(index, batch.summary().getCounters().timeMs())));
         listSystemBatches().forEach(batch -> BatchFormat.applyBatch(batch, new RowStoreSink(historyRows)));
     }
 
@@ -80,7 +83,7 @@ final class LogWindow implements AutoCloseable {
     boolean dropUnmetDependencies(BiPredicate<Integer, HistoryPosition> isIncluded) throws IOException {
         int stepIndex = findStep(
                 0,
-                batch -> batch.dependenciesByShardId().entrySet().stream()
+                (_, batch) -> batch.dependenciesByShardId().entrySet().stream()
                         .anyMatch(dependency -> !isIncluded.test(dependency.getKey(), dependency.getValue())));
         if (stepIndex == steps.size()) {
             return false;
@@ -162,11 +165,11 @@ final class LogWindow implements AutoCloseable {
         }
     }
 
-    /** Returns the index of the first step from startIndex on whose batch meets condition, or the number of steps. */
-    private int findStep(int startIndex, Predicate<SystemBatch> condition) {
+    /** Returns the index of the first step from startIndex on whose log index and batch meet condition, or the number of steps. */
+    private int findStep(int startIndex, BiPredicate<Long, SystemBatch> condition) {
         for (int stepIndex = startIndex; stepIndex < steps.size(); stepIndex++) {
             SystemBatch batch = steps.get(stepIndex).batch();
-            if (batch != null && condition.test(batch)) {
+            if (batch != null && condition.test(steps.get(stepIndex).index(), batch)) {
                 return stepIndex;
             }
         }

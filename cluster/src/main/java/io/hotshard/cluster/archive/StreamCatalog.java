@@ -35,6 +35,7 @@ record StreamCatalog(
      * @param chainId the sequence of the chain's first object
      * @param claims those that the shard had at its first base
      * @param bases oldest first, and never empty
+     * @param timeReversals oldest first
      * @param end null while the chain grows
      */
     record Chain(
@@ -43,13 +44,18 @@ record StreamCatalog(
             List<Claim> claims,
             long idOriginMs,
             List<Base> bases,
+            List<TimeReversal> timeReversals,
             @Nullable ChainEnd end) {
         Chain withBases(List<Base> newBases) {
-            return new Chain(shardId, chainId, claims, idOriginMs, newBases, end);
+            return new Chain(shardId, chainId, claims, idOriginMs, newBases, timeReversals, end);
+        }
+
+        Chain withTimeReversals(List<TimeReversal> newReversals) {
+            return new Chain(shardId, chainId, claims, idOriginMs, bases, newReversals, end);
         }
 
         Chain withEnd(ChainEnd newEnd) {
-            return new Chain(shardId, chainId, claims, idOriginMs, bases, newEnd);
+            return new Chain(shardId, chainId, claims, idOriginMs, bases, timeReversals, newEnd);
         }
     }
 
