@@ -126,6 +126,15 @@ public final class TokenAuthority {
             channels.add(channel);
             var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
         }
+        return authenticateHash(secretHash);
+    }
+
+    /** Like {@link #authenticateChannel}, for a request that waits while its channel serves another. */
+    public Token authenticateSecret(String secret) {
+        return authenticateHash(Token.hashSecret(secret));
+    }
+
+    private Token authenticateHash(String secretHash) {
         boolean knowsTokens = knowsTokens();
         Token token = tokensByHash.get(secretHash);
         if (token != null) {

@@ -1,5 +1,9 @@
 package io.hotshard.server.backup;
 
+import io.hotshard.api.Outcome;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.ErrorCode;
+import java.net.HttpURLConnection;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.BackupEnvironment;
@@ -41,14 +45,17 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
 
     @Override
     public BackupMessage sendRequest(int nodeId, int shardId, BackupMessage request) throws IOException {
-        byte[] reply = http.sendPost(
+        NodeHttpClient.Response response = http.sendPost(
                         admin.getNode(nodeId),
                         AdminPaths.BACKUP + shardId,
                         Map.of(),
                         BackupRoute.CONTENT_TYPE,
-                        request.encodeMessage())
-                .requireOk()
-                .body();
+                        request.encodeMessage());
+        // The callers retry after an IOException, and a token's scope never changes.
+        if (response.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
+            throw new HotshardException(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, response.getText());
+        }
+        byte[] reply = response.requireOk().body();
         try {
             return BackupMessage.decodeMessage(reply);
         } catch (MalformedDataException e) {

@@ -44,7 +44,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
         if (message instanceof HttpContent content && bodyBytes <= MAX_SMALL_BODY_BYTES) {
             bodyBytes += content.content().readableBytes();
             if (bodyBytes > MAX_SMALL_BODY_BYTES) {
-                admitLargeBody(context, content);
+                admitLargeBody(content);
             }
         }
         context.fireChannelRead(message);
@@ -67,9 +67,9 @@ final class BodyLimiter extends ChannelDuplexHandler {
     }
 
     /** The aggregator ends a request at a failed part, and drops the rest of its body. */
-    private void admitLargeBody(ChannelHandlerContext context, HttpContent content) {
+    private void admitLargeBody(HttpContent content) {
         try {
-            router.requireAccess(Access.ANY_TOKEN, context.channel(), authorization);
+            router.requireAnyToken(authorization);
             holdsPermit = holdsPermit || router.getLargeBodyPermits().tryAcquire();
             if (!holdsPermit) {
                 throw new HotshardException(

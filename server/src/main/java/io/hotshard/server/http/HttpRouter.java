@@ -212,18 +212,27 @@ public final class HttpRouter {
         return largeBodyPermits;
     }
 
-    /** Returns the request's token. Its revocation closes channel, and so ends a streamed response. */
-    Token requireAccess(Access access, Channel channel, @Nullable String authorization) {
-        if (access == Access.PUBLIC) {
-            return ANONYMOUS;
-        }
+    /** Leaves the channel's secret unchanged, since a stream of an earlier request can still be using it. */
+    void requireAnyToken(@Nullable String authorization) {
+        tokens.authenticateSecret(parseSecret(authorization));
+    }
+
+    private static String parseSecret(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new HotshardException(
                     ErrorCode.UNAUTHENTICATED,
                     Outcome.NOT_APPLIED,
                     "the Authorization header must be 'Bearer TOKEN' with a token of this cluster");
         }
-        String secret = authorization.substring(BEARER_PREFIX.length()).strip();
+        return authorization.substring(BEARER_PREFIX.length()).strip();
+    }
+
+    /** Returns the request's token. Its revocation closes channel, and so ends a streamed response. */
+    private Token requireAccess(Access access, Channel channel, @Nullable String authorization) {
+        if (access == Access.PUBLIC) {
+            return ANONYMOUS;
+        }
+        String secret = parseSecret(authorization);
         if (access == Access.MONITOR && tokens.isUnconfirmedAdminToken(secret)) {
             // Such a node has no data, and its status tells an operator why.
             return ANONYMOUS;
