@@ -75,6 +75,7 @@ export async function* readChangeFeed(
   const signal = AbortSignal.any([context.closeSignal, ...(options.signal ? [options.signal] : [])]);
   const failedUrls = new Set<string>();
   let { cursor } = options;
+  let refusal: HotshardError | undefined;
   let deadlineMs = performance.now() + context.startTimeoutMs;
   for (let retryIndex = 0; !signal.aborted; retryIndex++) {
     const nodeUrl = context.nodes.selectNode(performance.now(), failedUrls);
@@ -84,19 +85,24 @@ export async function* readChangeFeed(
         deadlineMs = Infinity;
         retryIndex = 0;
         failedUrls.clear();
+        refusal = undefined;
         signal.throwIfAborted();
         yield page;
       }
       return;
     } catch (error) {
       if (error instanceof HotshardError && !isRetryable(error.code)) {
-        throw error;
-      }
-      if (performance.now() >= deadlineMs) {
-        throw createError({ error: "UNAVAILABLE", message: `${nodeUrl}: ${getErrorMessage(error)}` });
+        // A node that is cut off can lack a new token or table.
+        if (error.code !== "UNAUTHENTICATED" && error.code !== "INVALID_ARGUMENT") {
+          throw error;
+        }
+        refusal = error;
       }
       failedUrls.add(nodeUrl);
-      await sleep(computeRetryDelayMs(retryIndex, 0));
+      if (performance.now() >= deadlineMs || (refusal && !context.nodes.hasOtherNode(failedUrls))) {
+        throw refusal ?? createError({ error: "UNAVAILABLE", message: `${nodeUrl}: ${getErrorMessage(error)}` });
+      }
+      await sleep(computeRetryDelayMs(error === refusal ? 0 : retryIndex, 0));
     }
   }
   throw createError({ error: "CANCELLED", message: "the client is closed, or the signal is aborted" });

@@ -118,3 +118,14 @@ test("fails only the call that makes a batch invalid", async (context) => {
   );
   assert.equal(invalidBatchCount, 1);
 });
+
+test("a change feed skips the nodes that lack its token", async (context) => {
+  let requestCount = 0;
+  const refuseTwice: Responder = (response, body) =>
+    ++requestCount <= 2 ? refuseToken(response, body) : response.end('{"type":"CURSOR","cursor":"first"}\n');
+  const client = await startClient(context, [refuseTwice, refuseTwice, refuseTwice]);
+
+  const { value: page } = await client.openChangeFeed(["orders"], { adminToken: "new" }).next();
+
+  assert.equal(page?.cursor, "first");
+});

@@ -1,5 +1,6 @@
 package io.hotshard.kafka;
 
+import java.util.HashSet;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -37,12 +38,16 @@ final class ChangeStream implements AutoCloseable {
     private static final int TIMEOUT_MS = 4000;
 
     private static final Set<String> FINAL_ERRORS =
-            Set.of("CURSOR_EXPIRED", "HISTORY_LOST", "INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED");
+            Set.of("CURSOR_EXPIRED", "HISTORY_LOST", "PERMISSION_DENIED");
+
+    /** A node that is cut off gives these for a new token or table. So they are final only if most nodes agree. */
+    private static final Set<String> REFUSALS = Set.of("INVALID_ARGUMENT", "UNAUTHENTICATED");
 
     record Page(List<JsonNode> changes, String cursor) {}
 
     private final ConnectorSettings settings;
     private final List<String> nodeUrls = new ArrayList<>();
+    private final Set<Integer> refusingNodeIndexes = new HashSet<>();
     private final String token;
     private final @Nullable SSLSocketFactory tlsSockets;
     private int nodeIndex;
@@ -74,8 +79,8 @@ final class ChangeStream implements AutoCloseable {
     }
 
     /**
-     * Returns the next page. After an IOException, the next call asks another node for the page after resumeCursor, or for
-     * a snapshot if that is empty. Throws ConnectException if no retry can succeed.
+     * Returns the page after resumeCursor, or if that is empty, a page without changes that precedes a snapshot. After an
+     * IOException, the next call asks another node. Throws ConnectException if no retry can succeed.
      */
     Page readPage(String resumeCursor) throws IOException {
         try {
@@ -85,6 +90,10 @@ final class ChangeStream implements AutoCloseable {
                 JsonNode line = MAPPER.readTree(text);
                 switch (line.path("type").asText()) {
                     case "CURSOR" -> {
+                        refusingNodeIndexes.clear();
+                        if (resumeCursor.isEmpty()) {
+                            close();
+                        }
                         return new Page(changes, line.required("cursor").asText());
                     }
                     case "ERROR" -> throw createError(line);
@@ -110,9 +119,11 @@ final class ChangeStream implements AutoCloseable {
 
     private BufferedReader openStream(String cursor) throws IOException {
         ObjectNode body =
-                MAPPER.createObjectNode().put("slice", settings.formatSlice()).put("snapshot", true);
+                MAPPER.createObjectNode().put("slice", settings.formatSlice());
         settings.tables().forEach(body.putArray("tables")::add);
-        if (!cursor.isEmpty()) {
+        if (cursor.isEmpty()) {
+            body.put("snapshotCursorOnly", true);
+        } else {
             body.put("cursor", cursor);
         }
         HttpURLConnection request = (HttpURLConnection) URI.create(nodeUrls.get(nodeIndex) + "/v1/admin/changes")
@@ -142,10 +153,13 @@ final class ChangeStream implements AutoCloseable {
     }
 
     /** Returns the exception for an error that another node may not have, and throws any other. */
-    private static IOException createError(JsonNode error) {
+    private IOException createError(JsonNode error) {
         String code = error.path("error").asText();
         String message = code + ": " + error.path("message").asText();
-        if (FINAL_ERRORS.contains(code)) {
+        if (REFUSALS.contains(code)) {
+            refusingNodeIndexes.add(nodeIndex);
+        }
+        if (FINAL_ERRORS.contains(code) || 2 * refusingNodeIndexes.size() > nodeUrls.size()) {
             throw new ConnectException(message);
         }
         return new IOException(message);

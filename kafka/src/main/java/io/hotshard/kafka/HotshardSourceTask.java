@@ -35,6 +35,9 @@ public final class HotshardSourceTask extends SourceTask {
 
     private long cursorTimeNs;
 
+    /** Until an offset is stored, a restart takes another snapshot, which would have no tombstones for the delivered rows. */
+    private boolean awaitsFirstOffset;
+
     @Override
     public String version() {
         return HotshardSourceConnector.readVersion();
@@ -57,6 +60,11 @@ public final class HotshardSourceTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
+        awaitsFirstOffset = awaitsFirstOffset && context.offsetStorageReader().offset(partition) == null;
+        if (awaitsFirstOffset) {
+            Thread.sleep(RETRY_DELAY_MS);
+            return List.of();
+        }
         ChangeStream.Page page;
         try {
             page = stream.readPage(cursor);
@@ -70,6 +78,10 @@ public final class HotshardSourceTask extends SourceTask {
         }
         List<SourceRecord> records = new ArrayList<>();
         page.changes().forEach(change -> records.add(createChangeRecord(change)));
+        if (cursor.isEmpty()) {
+            awaitsFirstOffset = true;
+            LOGGER.info("The snapshot of slice {} begins once the worker has stored its offset", settings.formatSlice());
+        }
         cursor = page.cursor();
         cursorTimeNs = System.nanoTime();
         SourceRecord cursorRecord = createRecord("cursors", settings.formatSlice(), cursor);

@@ -1,5 +1,6 @@
 package io.hotshard.kafka;
 
+import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -41,6 +42,8 @@ final class HotshardSourceTaskTest {
 
     @TempDir
     private Path directory;
+
+    private Map<String, Object> storedOffset = Map.of("cursor", "first");
 
     @Test
     void returnsOnlyWholePagesWhoseLastRecordAdvancesTheOffset() throws Exception {
@@ -84,6 +87,48 @@ final class HotshardSourceTaskTest {
                     requests.getFirst().contains("first") && requests.getLast().contains("second"),
                     requests.toString());
             task.stop();
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void deliversNoRowUntilTheFirstOffsetIsStored() throws Exception {
+        storedOffset = null;
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            String changes = request.contains("snapshotCursorOnly") ? "" : DELETE;
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write((changes + "{\"type\":\"CURSOR\",\"cursor\":\"first\"}\n").getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+        node.start();
+        try {
+            HotshardSourceTask task = startTask("http://127.0.0.1:" + node.getAddress().getPort(), null);
+
+            assertEquals(List.of("shop.cursors"), task.poll().stream().map(SourceRecord::topic).toList());
+            assertEquals(List.of(), task.poll());
+            storedOffset = Map.of("cursor", "first");
+            assertEquals(2, task.poll().size());
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void failsOnlyOnceMostNodesRefuseTheToken() throws Exception {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("{\"type\":\"ERROR\",\"error\":\"UNAUTHENTICATED\"}\n".getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+        node.start();
+        try {
+            HotshardSourceTask task = startTask(Collections.nCopies(3, "http://127.0.0.1:" + node.getAddress().getPort()), null);
+
+            assertEquals(List.of(), task.poll());
+            assertThrows(ConnectException.class, task::poll);
         } finally {
             node.stop(0);
         }
@@ -151,9 +196,13 @@ final class HotshardSourceTaskTest {
     }
 
     private HotshardSourceTask startTask(String nodeUrl, String caCertificate) throws IOException {
+        return startTask(List.of(nodeUrl), caCertificate);
+    }
+
+    private HotshardSourceTask startTask(List<String> nodeUrls, String caCertificate) throws IOException {
         ObjectNode cluster =
                 new ObjectMapper().createObjectNode().put("token", "secret").put("caCertificate", caCertificate);
-        cluster.putArray("nodes").addObject().put("httpUrl", nodeUrl);
+        nodeUrls.forEach(url -> cluster.withArrayProperty("nodes").addObject().put("httpUrl", url));
         Files.writeString(directory.resolve("cluster.json"), cluster.toString());
         HotshardSourceTask task = new HotshardSourceTask();
         task.initialize(new StoredCursorContext());
@@ -161,7 +210,7 @@ final class HotshardSourceTaskTest {
         return task;
     }
 
-    private static final class StoredCursorContext implements SourceTaskContext, OffsetStorageReader {
+    private final class StoredCursorContext implements SourceTaskContext, OffsetStorageReader {
         @Override
         public OffsetStorageReader offsetStorageReader() {
             return this;
@@ -169,7 +218,7 @@ final class HotshardSourceTaskTest {
 
         @Override
         public <T> Map<String, Object> offset(Map<String, T> partition) {
-            return Map.of("cursor", "first");
+            return storedOffset;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import io.hotshard.protocol.feed.SnapshotKey;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
@@ -23,12 +24,12 @@ import java.util.zip.CRC32C;
  * @param clusterId UNKNOWN_CLUSTER if the cluster file has none
  * @param ranges cover the consumer's slice, in ascending order
  */
-record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> ranges) {
+public record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> ranges) {
     static final UUID UNKNOWN_CLUSTER = new UUID(0, 0);
     private static final int VERSION = 1;
 
     /** Throws InvalidArgumentException unless {@link #formatText} has returned text. */
-    static FeedCursor parseText(String text) {
+    public static FeedCursor parseText(String text) {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             ByteReader reader = new ByteReader(bytes);
@@ -49,7 +50,15 @@ record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> ranges) {
         }
     }
 
-    String formatText() {
+    /** Returns the cursor with the same positions, from which a whole snapshot follows. */
+    public FeedCursor restartSnapshot() {
+        List<RangeCursor> restarted = ranges.stream()
+                .map(cursor -> cursor.withSnapshotKey(SnapshotKey.createPartitionStart(cursor.range().firstHash())))
+                .toList();
+        return new FeedCursor(clusterId, tableIds, restarted);
+    }
+
+    public String formatText() {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(VERSION);
         writer.writeLong(clusterId.getMostSignificantBits());

@@ -1,5 +1,6 @@
 package io.hotshard.server.feed;
 
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -35,8 +36,12 @@ public final class ChangesRoute {
             @Nullable String cursor,
             @Nullable String slice,
             @Nullable Boolean reset,
-            @Nullable Boolean exitWhenIdle) {
+            @Nullable Boolean exitWhenIdle,
+            @Nullable Boolean snapshotCursorOnly) {
         ChangeFeedOptions createOptions() {
+            if (isSet(snapshotCursorOnly) && (isSet(snapshot) || cursor != null)) {
+                throw new InvalidArgumentException("snapshotCursorOnly excludes snapshot and cursor");
+            }
             return new ChangeFeedOptions(isSet(snapshot), cursor, slice, isSet(reset), isSet(exitWhenIdle));
         }
 
@@ -75,7 +80,11 @@ public final class ChangesRoute {
             try (feed) {
                 ChangeJsonWriter output = new ChangeJsonWriter(stream, quotesLargeIntegers);
                 try {
-                    feed.writePages(output, true);
+                    if (Request.isSet(selection.snapshotCursorOnly())) {
+                        feed.writeSnapshotCursor(output);
+                    } else {
+                        feed.writePages(output, true);
+                    }
                 } catch (HotshardException e) {
                     output.writeError(e);
                 }

@@ -1,5 +1,6 @@
 package io.hotshard.server.feed;
 
+import io.hotshard.client.core.FeedCursor;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -82,6 +83,11 @@ public final class JsonChangeFeed implements AutoCloseable {
     @Override
     public void close() {
         feed.close();
+    }
+
+    /** Writes only a cursor from which a snapshot follows, and then every later change. This feed must not have a snapshot. */
+    void writeSnapshotCursor(ChangeJsonWriter output) throws IOException {
+        output.writeCursor(FeedCursor.parseText(feed.readPage(Duration.ZERO).cursor()).restartSnapshot().formatText());
     }
 
     /** An older version would omit the fields that minVersion has appended. */
