@@ -1,6 +1,5 @@
 package io.hotshard.kafka;
 
-import java.util.HashSet;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -21,6 +20,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.HttpsURLConnection;
@@ -37,8 +37,7 @@ final class ChangeStream implements AutoCloseable {
     /** A node sends a page at least once a second. */
     private static final int TIMEOUT_MS = 4000;
 
-    private static final Set<String> FINAL_ERRORS =
-            Set.of("CURSOR_EXPIRED", "HISTORY_LOST", "PERMISSION_DENIED");
+    private static final Set<String> FINAL_ERRORS = Set.of("CURSOR_EXPIRED", "HISTORY_LOST", "PERMISSION_DENIED");
 
     /** A node that is cut off gives these for a new token or table. So they are final only if most nodes agree. */
     private static final Set<String> REFUSALS = Set.of("INVALID_ARGUMENT", "UNAUTHENTICATED");
@@ -118,8 +117,7 @@ final class ChangeStream implements AutoCloseable {
     }
 
     private BufferedReader openStream(String cursor) throws IOException {
-        ObjectNode body =
-                MAPPER.createObjectNode().put("slice", settings.formatSlice());
+        ObjectNode body = MAPPER.createObjectNode().put("slice", settings.formatSlice());
         settings.tables().forEach(body.putArray("tables")::add);
         if (cursor.isEmpty()) {
             body.put("snapshotCursorOnly", true);

@@ -80,7 +80,8 @@ public final class HotshardSourceTask extends SourceTask {
         page.changes().forEach(change -> records.add(createChangeRecord(change)));
         if (cursor.isEmpty()) {
             awaitsFirstOffset = true;
-            LOGGER.info("The snapshot of slice {} begins once the worker has stored its offset", settings.formatSlice());
+            LOGGER.info(
+                    "The snapshot of slice {} begins once the worker has stored its offset", settings.formatSlice());
         }
         cursor = page.cursor();
         cursorTimeNs = System.nanoTime();

@@ -1,6 +1,5 @@
 package io.hotshard.kafka;
 
-import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -95,18 +95,24 @@ final class HotshardSourceTaskTest {
     @Test
     void deliversNoRowUntilTheFirstOffsetIsStored() throws Exception {
         storedOffset = null;
-        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-            String changes = request.contains("snapshotCursorOnly") ? "" : DELETE;
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write((changes + "{\"type\":\"CURSOR\",\"cursor\":\"first\"}\n").getBytes(StandardCharsets.UTF_8));
-            exchange.close();
-        });
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                    String changes = request.contains("snapshotCursorOnly") ? "" : DELETE;
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody()
+                            .write((changes + "{\"type\":\"CURSOR\",\"cursor\":\"first\"}\n")
+                                    .getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
         node.start();
         try {
-            HotshardSourceTask task = startTask("http://127.0.0.1:" + node.getAddress().getPort(), null);
+            HotshardSourceTask task =
+                    startTask("http://127.0.0.1:" + node.getAddress().getPort(), null);
 
-            assertEquals(List.of("shop.cursors"), task.poll().stream().map(SourceRecord::topic).toList());
+            assertEquals(
+                    List.of("shop.cursors"),
+                    task.poll().stream().map(SourceRecord::topic).toList());
             assertEquals(List.of(), task.poll());
             storedOffset = Map.of("cursor", "first");
             assertEquals(2, task.poll().size());
@@ -117,15 +123,21 @@ final class HotshardSourceTaskTest {
 
     @Test
     void failsOnlyOnceMostNodesRefuseTheToken() throws Exception {
-        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write("{\"type\":\"ERROR\",\"error\":\"UNAUTHENTICATED\"}\n".getBytes(StandardCharsets.UTF_8));
-            exchange.close();
-        });
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getRequestBody().readAllBytes();
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody()
+                            .write("{\"type\":\"ERROR\",\"error\":\"UNAUTHENTICATED\"}\n"
+                                    .getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
         node.start();
         try {
-            HotshardSourceTask task = startTask(Collections.nCopies(3, "http://127.0.0.1:" + node.getAddress().getPort()), null);
+            HotshardSourceTask task = startTask(
+                    Collections.nCopies(
+                            3, "http://127.0.0.1:" + node.getAddress().getPort()),
+                    null);
 
             assertEquals(List.of(), task.poll());
             assertThrows(ConnectException.class, task::poll);

@@ -1,6 +1,5 @@
 package io.hotshard.server;
 
-import java.net.Socket;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -26,6 +25,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLConnection;
@@ -124,16 +124,20 @@ final class TokenLifecycleTest {
 
     @Test
     void closesStreamOfRevokedTokenDespitePipelinedRequestOfAnother() throws IOException {
-        String secret = runCommand(0, "token", "create", "analytics", "--scope", "export").strip();
-        String requestFormat = "POST /v1/admin/changes HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s";
+        String secret = runCommand(0, "token", "create", "analytics", "--scope", "export")
+                .strip();
+        String requestFormat =
+                "POST /v1/admin/changes HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s";
         String body = "{\"tables\": [\"orders\"]}";
         String largeBody = body + " ".repeat(9_000);
         URI url = URI.create(cluster.file.getNode(0).httpUrl());
         try (Socket socket = new Socket(url.getHost(), url.getPort())) {
             socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
             InputStream stream = socket.getInputStream();
-            socket.getOutputStream().write((requestFormat.formatted(secret, body.length(), body)
-                    + requestFormat.formatted(cluster.file.adminToken(), largeBody.length(), largeBody)).getBytes(StandardCharsets.UTF_8));
+            socket.getOutputStream()
+                    .write((requestFormat.formatted(secret, body.length(), body)
+                                    + requestFormat.formatted(cluster.file.adminToken(), largeBody.length(), largeBody))
+                            .getBytes(StandardCharsets.UTF_8));
             assertEquals("HTTP/1.1 200", new String(stream.readNBytes(12), StandardCharsets.UTF_8));
 
             runCommand(0, "token", "revoke", "analytics");
@@ -147,10 +151,12 @@ final class TokenLifecycleTest {
 
     @Test
     void refusesBackupWithTableTokenWithoutRetrying() throws IOException {
-        String secret = runCommand(0, "token", "create", "orders", "--scope", "export", "--tables", "orders").strip();
+        String secret = runCommand(0, "token", "create", "orders", "--scope", "export", "--tables", "orders")
+                .strip();
         new ClusterFile(secret, null, null, cluster.file.nodes()).writeFile(clusterFile);
 
-        String output = runCommand(1, "backup", "--directory", directory.resolve("backup").toString());
+        String output = runCommand(
+                1, "backup", "--directory", directory.resolve("backup").toString());
 
         assertTrue(output.contains("does not allow a backup") && !output.contains("unavailable"), output);
     }

@@ -1,6 +1,5 @@
 package io.hotshard.client.core;
 
-import io.hotshard.protocol.feed.SnapshotKey;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
@@ -8,6 +7,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SnapshotKey;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
@@ -53,7 +53,8 @@ public record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> rang
     /** Returns the cursor with the same positions, from which a whole snapshot follows. */
     public FeedCursor restartSnapshot() {
         List<RangeCursor> restarted = ranges.stream()
-                .map(cursor -> cursor.withSnapshotKey(SnapshotKey.createPartitionStart(cursor.range().firstHash())))
+                .map(cursor -> cursor.withSnapshotKey(
+                        SnapshotKey.createPartitionStart(cursor.range().firstHash())))
                 .toList();
         return new FeedCursor(clusterId, tableIds, restarted);
     }

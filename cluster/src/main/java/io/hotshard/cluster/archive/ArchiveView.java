@@ -3,7 +3,6 @@ package io.hotshard.cluster.archive;
 import io.hotshard.cluster.archive.ArchiveStatus.Interval;
 import io.hotshard.cluster.archive.ArchiveStream.Head;
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
-import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
@@ -45,8 +44,7 @@ final class ArchiveView {
                 long endMs = TimeReversal.raiseTime(chain.timeReversals(), Long.MAX_VALUE, end.throughMs());
                 chainsByShardId
                         .computeIfAbsent(chain.shardId(), _ -> new ArrayList<>())
-                        .add(new ChainView(
-                                head.stream(), chain, end.sequence(), new Interval(startMs, endMs)));
+                        .add(new ChainView(head.stream(), chain, end.sequence(), new Interval(startMs, endMs)));
             }
         }
     }

@@ -238,7 +238,8 @@ public final class ArchiveWorker implements AutoCloseable {
                             sequence,
                             result.barrier().claims(),
                             result.barrier().idOriginMs(),
-                            List.of(base), List.of(),
+                            List.of(base),
+                            List.of(),
                             null),
                     result.systemRows());
             LOGGER.info("shardId={} has a base of sizeBytes={}", shardId, base.getSizeBytes());

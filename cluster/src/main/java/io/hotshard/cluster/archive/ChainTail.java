@@ -1,6 +1,5 @@
 package io.hotshard.cluster.archive;
 
-import java.util.function.LongSupplier;
 import io.hotshard.cluster.archive.LogObject.ShardPart;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The end of a growing {@link Chain}: its system rows, and the entries for the next log object. One thread at a time. */

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +74,10 @@ final class LogWindow implements AutoCloseable {
         }
         loadSteps(
                 readHeader(lowSequence).header().checkpointSequence(), Math.min(lowSequence + 1, view.lastSequence()));
-        dropStepsFrom(findStep(1, (index, batch) -> !precedesCut.test(index, batch.summary().getCounters().timeMs())));
+        dropStepsFrom(findStep(
+                1,
+                (index, batch) ->
+                        !precedesCut.test(index, batch.summary().getCounters().timeMs())));
         listSystemBatches().forEach(batch -> BatchFormat.applyBatch(batch, new RowStoreSink(historyRows)));
     }
 

@@ -31,7 +31,8 @@ record TimeReversal(long index, long toMs, long boundaryMs) {
      *
      * @param isLatest whether cutMs is the last restorable time. That cut does not depend on the worker's clock.
      */
-    static boolean precedesCut(List<TimeReversal> reversals, long index, long batchTimeMs, long cutMs, boolean isLatest) {
+    static boolean precedesCut(
+            List<TimeReversal> reversals, long index, long batchTimeMs, long cutMs, boolean isLatest) {
         TimeReversal next = null;
         for (TimeReversal reversal : reversals.reversed()) {
             if ((isLatest ? reversal.toMs : reversal.boundaryMs) < cutMs) {

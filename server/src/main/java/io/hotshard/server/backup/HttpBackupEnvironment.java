@@ -1,9 +1,8 @@
 package io.hotshard.server.backup;
 
-import io.hotshard.api.Outcome;
-import io.hotshard.api.HotshardException;
 import io.hotshard.api.ErrorCode;
-import java.net.HttpURLConnection;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.BackupEnvironment;
@@ -15,6 +14,7 @@ import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -46,11 +46,11 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
     @Override
     public BackupMessage sendRequest(int nodeId, int shardId, BackupMessage request) throws IOException {
         NodeHttpClient.Response response = http.sendPost(
-                        admin.getNode(nodeId),
-                        AdminPaths.BACKUP + shardId,
-                        Map.of(),
-                        BackupRoute.CONTENT_TYPE,
-                        request.encodeMessage());
+                admin.getNode(nodeId),
+                AdminPaths.BACKUP + shardId,
+                Map.of(),
+                BackupRoute.CONTENT_TYPE,
+                request.encodeMessage());
         // The callers retry after an IOException, and a token's scope never changes.
         if (response.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
             throw new HotshardException(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, response.getText());

@@ -1,9 +1,9 @@
 package io.hotshard.server.feed;
 
-import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.HotshardClient;

@@ -1,6 +1,5 @@
 package io.hotshard.server.feed;
 
-import io.hotshard.client.core.FeedCursor;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -12,6 +11,7 @@ import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.EncodedChangeFeed;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ChangeConsumer;
+import io.hotshard.client.core.FeedCursor;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.json.ChangeJsonWriter;
 import java.io.IOException;
@@ -87,7 +87,9 @@ public final class JsonChangeFeed implements AutoCloseable {
 
     /** Writes only a cursor from which a snapshot follows, and then every later change. This feed must not have a snapshot. */
     void writeSnapshotCursor(ChangeJsonWriter output) throws IOException {
-        output.writeCursor(FeedCursor.parseText(feed.readPage(Duration.ZERO).cursor()).restartSnapshot().formatText());
+        output.writeCursor(FeedCursor.parseText(feed.readPage(Duration.ZERO).cursor())
+                .restartSnapshot()
+                .formatText());
     }
 
     /** An older version would omit the fields that minVersion has appended. */

@@ -76,14 +76,24 @@ final class ChangeFeedTest {
     void deliversSnapshotAndLaterChangesAfterSnapshotCursor() throws IOException, InterruptedException {
         startCluster(1, Transport.LOOPBACK, Map.of(), null);
         cluster.fundWallets();
-        List<String> lines = requestChanges("'tables': ['wallets'], 'snapshotCursorOnly': true").body().toList();
+        List<String> lines = requestChanges("'tables': ['wallets'], 'snapshotCursorOnly': true")
+                .body()
+                .toList();
         assertEquals(1, lines.size(), lines.toString());
         depositFunds(100);
 
-        ChangePage page = readWallets(FINITE.withCursor(MAPPER.readTree(lines.getFirst()).required("cursor").asText()));
+        ChangePage page = readWallets(FINITE.withCursor(
+                MAPPER.readTree(lines.getFirst()).required("cursor").asText()));
 
-        assertEquals(1, page.changes().stream().filter(change -> change.type() == ChangeType.PUT).count());
-        assertTrue(page.changes().stream().filter(change -> change.type() == ChangeType.SNAPSHOT).count() >= TestCluster.FAN_COUNT);
+        assertEquals(
+                1,
+                page.changes().stream()
+                        .filter(change -> change.type() == ChangeType.PUT)
+                        .count());
+        assertTrue(page.changes().stream()
+                        .filter(change -> change.type() == ChangeType.SNAPSHOT)
+                        .count()
+                >= TestCluster.FAN_COUNT);
         assertRefusal(400, "excludes", "'tables': ['wallets'], 'snapshotCursorOnly': true, 'snapshot': true");
     }
 
