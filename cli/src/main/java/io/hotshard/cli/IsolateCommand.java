@@ -45,7 +45,7 @@ final class IsolateCommand extends ClusterCommand {
     @Option(
             names = "--node-capacity",
             paramLabel = "RATE",
-            description = "The calls/s that one node can serve as a leader. Default: the last value, or 210000.")
+            description = "The calls/s that one node can serve as a leader. Default: the last value, or 150000.")
     private long nodeCallsPerSecond;
 
     @Option(names = "--dry-run", description = "Only checks whether the nodes can carry the rates.")

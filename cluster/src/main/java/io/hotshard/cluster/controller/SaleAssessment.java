@@ -5,16 +5,17 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Judges whether the nodes of shared shards, and their relays, can carry the expected rates after the loss of any zone. */
 public final class SaleAssessment {
     /** The relays that carry the calls and the loans of one fully loaded leader. */
-    private static final int RELAYS_PER_LEADER = 8;
+    private static final int RELAYS_PER_LEADER = 4;
 
-    /** Groups of relays have whole nodes in each zone, so their loads are unequal. */
+    /** The replicas take whole nodes of each zone, so the zones have unequal numbers of relays. */
     private static final double ROUNDING_MARGIN = 1.15;
 
     private final ClusterState state;
@@ -27,7 +28,7 @@ public final class SaleAssessment {
     }
 
     /** Returns the highest peak load of a node with a replica of a shared shard, as a fraction of its capacity. */
-    double computeMaxReplicaLoad() {
+    private double computeMaxReplicaLoad() {
         return sharedShards.stream()
                 .mapToDouble(new SaleLoads(state)::computePeakLoad)
                 .max()
@@ -48,32 +49,39 @@ public final class SaleAssessment {
         if (problems.isEmpty() && !SaleLoads.isWithin(replicaLoad, 1)) {
             problems.add("a node with replicas would reach " + formatLoad(replicaLoad) + describeReservation());
         }
-        double relayLoad = computeMaxRelayLoad();
+        double relayLoad = computeRelayLoad();
         if (!SaleLoads.isWithin(relayLoad, 1)) {
             problems.add("a relay would reach " + formatLoad(relayLoad) + describeReservation());
         }
         return problems;
     }
 
-    private double computeMaxRelayLoad() {
-        if (!needsRelays()) {
+    /**
+     * Returns the mean load of the relays. Their groups need not be equal, since most of a relay's cost is that of its peers.
+     * Only one group of unreserved relays counts, because each further group adds packets on every wallet shard.
+     */
+    double computeRelayLoad() {
+        if (!needsRelays(state) || sharedShards.isEmpty()) {
             return 0;
         }
-        Map<Integer, Double> loadsByNodeId = new HashMap<>();
-        for (ShardRecord shard : sharedShards) {
-            List<Integer> nodeIds = state.getDirectory().getRelayNodeIds(shard.shardId());
-            int survivorCount = countSurvivors(nodeIds);
-            nodeIds.forEach(nodeId -> loadsByNodeId.merge(
-                    nodeId, RELAYS_PER_LEADER * SaleLoads.computeLoad(shard) / survivorCount, Double::sum));
-        }
-        return loadsByNodeId.entrySet().stream()
-                .mapToDouble(entry -> entry.getValue() + SaleLoads.getBaseLoad(state.getNode(entry.getKey())))
-                .max()
-                .orElse(0);
+        Map<Boolean, List<Integer>> nodeIdsByReservation = sharedShards.stream()
+                .flatMap(shard -> state.getDirectory().getRelayNodeIds(shard.shardId()).stream())
+                .distinct()
+                .collect(Collectors.partitioningBy(nodeId -> state.getNode(nodeId).reserved()));
+        int generalCount = Math.min(
+                countSurvivors(Objects.requireNonNull(nodeIdsByReservation.get(false))),
+                state.getDirectory().getMaxRelayCount());
+        double capacity = countSurvivors(Objects.requireNonNull(nodeIdsByReservation.get(true)))
+                + generalCount * (1 - SaleLoads.GENERAL_NODE_LOAD);
+        return RELAYS_PER_LEADER * sumLoads() / Math.max(1, capacity);
+    }
+
+    private double sumLoads() {
+        return sharedShards.stream().mapToDouble(SaleLoads::computeLoad).sum();
     }
 
     /** In a smaller cluster, the relays' load depends only on the number of clients, which is unknown. */
-    private boolean needsRelays() {
+    static boolean needsRelays(ClusterState state) {
         return RelayRouter.canRelayLinks(state.getDirectory().getNodeCount());
     }
 
@@ -84,16 +92,16 @@ public final class SaleAssessment {
                 .mapToInt(nodeId -> spread.getNodeCount(state.getNode(nodeId).zone()))
                 .max()
                 .orElse(0);
-        return Math.max(1, nodeIds.size() - (spread.findCriticalZone().isPresent() ? 1 : lostCount));
+        return Math.max(0, nodeIds.size() - (spread.findCriticalZone().isPresent() ? 1 : lostCount));
     }
 
-    /** Each shard needs about a leader and a follower of its own, and two thirds of the relays must suffice. */
+    /** Each shard needs about a leader and a follower of its own. Half of the nodes relay, and two thirds of those must suffice. */
     private String describeReservation() {
-        double load = sharedShards.stream().mapToDouble(SaleLoads::computeLoad).sum();
+        double load = sumLoads();
         int zoneCount = ZoneSpread.MIN_ZONE_COUNT;
-        double nodeCount = 2 * Math.ceil(load / SaleLoads.MAX_STEADY_LOAD)
-                + 1
-                + (needsRelays() ? ROUNDING_MARGIN * load * RELAYS_PER_LEADER * zoneCount / (zoneCount - 1) : 0);
+        double replicaNodeCount = 2 * Math.ceil(load / SaleLoads.MAX_STEADY_LOAD) + 1;
+        double relayCount = ROUNDING_MARGIN * load * RELAYS_PER_LEADER * zoneCount / (zoneCount - 1);
+        double nodeCount = needsRelays(state) ? 2 * Math.max(replicaNodeCount, relayCount) : replicaNodeCount;
         long reservedCount = state.getNodes().stream()
                 .filter(node -> node.reserved() && node.isActive())
                 .count();

@@ -16,6 +16,10 @@ final class SaleBalancer implements Policy {
     /** A measurement replaces an expected rate that it exceeds by this ratio. */
     private static final double MIN_EXCESS_RATIO = 1.25;
 
+    /** A shard is relieved above this ratio to the median shard's load, within the next two bounds. */
+    private static final double MAX_IMBALANCE = 1.5;
+
+    private static final double MIN_RELIEVED_LOAD = 0.5;
     private static final double MAX_SHARD_LOAD = 0.75;
 
     /** A new shard takes nodes from the relays of a running sale, so it needs a higher load. */
@@ -51,7 +55,7 @@ final class SaleBalancer implements Policy {
     private static void relieveShard(ClusterView view, Plan plan, ShardRecord source) {
         double load = SaleLoads.computeLoad(source);
         ClusterState state = plan.getState();
-        if (load <= MAX_SHARD_LOAD
+        if (load <= Math.clamp(MAX_IMBALANCE * computeMedianLoad(state), MIN_RELIEVED_LOAD, MAX_SHARD_LOAD)
                 || source.isolations().size() < 2
                 || !isIdle(view, state, source)
                 || !view.canStartMove(source.shardId())) {
@@ -69,6 +73,15 @@ final class SaleBalancer implements Policy {
         } else if (load > MIN_SPLIT_LOAD) {
             splitShard(view, plan, source);
         }
+    }
+
+    private static double computeMedianLoad(ClusterState state) {
+        double[] loads = state.getDataShards().stream()
+                .filter(ShardRecord::isShared)
+                .mapToDouble(SaleLoads::computeLoad)
+                .sorted()
+                .toArray();
+        return loads[loads.length / 2];
     }
 
     /** Gives one partition a new shard, if its nodes have the capacity or are less overloaded. Others can follow it there. */

@@ -2,30 +2,87 @@ package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packs partitions with expected rates into few shared shards, because the packets of relays and wallet shards grow with
- * the number of hot shards. See journal/design/many-sales.md.
+ * Groups partitions with expected rates into shared shards. It tries several sizes of shards, on as small a part of the
+ * reserved nodes as suffices but at least half, and keeps the layout with the lowest load. See journal/design/many-sales.md.
  */
 final class SalePlanner {
-    /** A two-core leader at 120,000 purchase attempts a second with their refunds. */
-    static final long DEFAULT_NODE_CALLS_PER_SECOND = 210_000;
+    /** A two-core leader of one event, at 87,000 purchase attempts a second with their refunds. */
+    static final long DEFAULT_NODE_CALLS_PER_SECOND = 150_000;
 
     /** A shard receives one move at a time, and measures this many partitions. */
     static final int MAX_PARTITIONS_PER_SHARD = 16;
 
-    /** With this load, a node can lead one shard, follow two, and take one of those over. */
-    private static final double SMALL_SHARD_LOAD = 1 / (2 + SaleLoads.FOLLOWER_COST_RATIO);
+    /**
+     * With the second load, a node can lead one shard, follow two, and take one of those over. Below the third, a leader's
+     * cost is mostly that of its packets, which a smaller shard does not lower.
+     */
+    private static final List<Double> MAX_SHARD_LOADS =
+            List.of(SaleLoads.MAX_STEADY_LOAD, 1 / (2 + SaleLoads.FOLLOWER_COST_RATIO), 1.0 / 3);
 
-    private SalePlanner() {}
+    /** The parts of the reserved nodes that can get replicas. The other reserved nodes relay. */
+    private static final List<Double> RESERVED_FRACTIONS = List.of(1.0 / 2, 2.0 / 3, 1.0);
+
+    /** More shards cost the relays and the wallet shards more frames, so they must lower the load by this much. */
+    private static final double MIN_LOAD_GAIN = 0.05;
+
+    /** All but steadyLoad describe the loss of a zone. hasTwoLeaders tells whether one node can then lead two shards. */
+    private record Layout(ClusterState state, double replicaLoad, boolean hasTwoLeaders, double relayLoad, double steadyLoad) {
+        static Layout assessState(ClusterState state) {
+            SaleLoads loads = new SaleLoads(state);
+            return new Layout(
+                    state,
+                    loads.computeMaxReducibleLoad(true), loads.canLeadTwoShards(),
+                    new SaleAssessment(state).computeRelayLoad(),
+                    loads.computeMaxReducibleLoad(false));
+        }
+
+        boolean hasCapacity() {
+            return !hasTwoLeaders && SaleLoads.isWithin(Math.max(replicaLoad, relayLoad), 1);
+        }
+
+        /** An overload of replicas decides first, since relays mostly delay calls and leaders shed them. */
+        boolean isBetterThan(Layout other) {
+            if (!SaleLoads.isWithin(Math.max(replicaLoad, other.replicaLoad), 1)) {
+                return !SaleLoads.isWithin(other.replicaLoad, replicaLoad);
+            }
+            if (hasTwoLeaders != other.hasTwoLeaders) {
+                return other.hasTwoLeaders;
+            }
+            return SaleLoads.isWithin(Math.max(relayLoad, other.relayLoad), 1)
+                    ? steadyLoad <= other.steadyLoad - MIN_LOAD_GAIN
+                    : !SaleLoads.isWithin(other.relayLoad, relayLoad);
+        }
+    }
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final List<Isolation> isolations;
+    private final long nodeCallsPerSecond;
+    private @Nullable Layout best;
+
+    private SalePlanner(ClusterView view, ClusterState state, List<Isolation> isolations, long nodeCallsPerSecond) {
+        this.view = view;
+        this.state = state;
+        this.isolations = isolations;
+        this.nodeCallsPerSecond = nodeCallsPerSecond;
+    }
 
     /** Returns state with the partitions of rates isolated, even if that overloads nodes. */
     static ClusterState planSale(
@@ -41,16 +98,42 @@ final class SalePlanner {
                 .map(rate -> new Isolation(rate.partition(), false, rate.callsPerSecond()))
                 .sorted(Comparator.comparingLong(Isolation::callsPerSecond).reversed())
                 .toList();
-        ClusterState fewShards =
-                placePartitions(view, state, isolations, nodeCallsPerSecond, SaleLoads.MAX_STEADY_LOAD);
-        double peakLoad = new SaleAssessment(fewShards).computeMaxReplicaLoad();
-        if (SaleLoads.isWithin(peakLoad, 1)) {
-            return fewShards;
+        SalePlanner planner = new SalePlanner(view, state, isolations, nodeCallsPerSecond);
+        for (double fraction : SaleAssessment.needsRelays(state) ? RESERVED_FRACTIONS : List.of(1.0)) {
+            if (planner.best == null || !planner.best.hasCapacity()) {
+                planner.tryShardSizes(current -> limitReservedNodes(current, fraction));
+            }
         }
-        ClusterState smallShards = placePartitions(view, state, isolations, nodeCallsPerSecond, SMALL_SHARD_LOAD);
-        return SaleLoads.isWithin(peakLoad, new SaleAssessment(smallShards).computeMaxReplicaLoad())
-                ? fewShards
-                : smallShards;
+        if (planner.best == null || !SaleLoads.isWithin(planner.best.replicaLoad(), 1)) {
+            planner.tryShardSizes(_ -> _ -> true);
+        }
+        if (planner.best == null) {
+            throw new InsufficientNodesException("isolating " + isolations.getFirst().partition(), view, state);
+        }
+        return planner.best.state();
+    }
+
+    /** nodeFilter returns the nodes that can get replicas in an intermediate state. */
+    private void tryShardSizes(Function<ClusterState, Predicate<NodeRecord>> nodeFilter) {
+        for (double maxShardLoad : MAX_SHARD_LOADS) {
+            Layout layout = tryPlacePartitions(maxShardLoad, nodeFilter);
+            if (layout != null && (best == null || layout.isBetterThan(best))) {
+                best = layout;
+            }
+        }
+    }
+
+    /** Accepts the reserved nodes that have replicas, and others until those are maxFraction of their zone's reserved nodes. */
+    private static Predicate<NodeRecord> limitReservedNodes(ClusterState state, double maxFraction) {
+        Set<Integer> usedNodeIds = state.collectNodeIds(ShardRecord::hasIsolation);
+        Map<String, Double> unusedQuotasByZone = state.getNodes().stream()
+                .filter(node -> node.reserved() && node.isActive())
+                .collect(Collectors.groupingBy(
+                        NodeRecord::getNamedZone,
+                        Collectors.summingDouble(node -> maxFraction - (usedNodeIds.contains(node.nodeId()) ? 1 : 0))));
+        return node -> node.reserved()
+                && (usedNodeIds.contains(node.nodeId())
+                        || !SaleLoads.isWithin(unusedQuotasByZone.getOrDefault(node.getNamedZone(), 0.0), 0));
     }
 
     /** Returns, with isolation added, each shared shard of a sale whose nodes have the capacity, the least loaded first. */
@@ -63,12 +146,8 @@ final class SalePlanner {
                 .filter(shard -> new SaleLoads(state, shard.shardId()).canCarry(state, shard));
     }
 
-    private static ClusterState placePartitions(
-            ClusterView view,
-            ClusterState state,
-            List<Isolation> isolations,
-            long nodeCallsPerSecond,
-            double maxShardLoad) {
+    /** Returns null if too few nodes pass nodeFilter. */
+    private @Nullable Layout tryPlacePartitions(double maxShardLoad, Function<ClusterState, Predicate<NodeRecord>> nodeFilter) {
         Plan plan = new Plan(state);
         state.getDataShards().stream()
                 .filter(ShardRecord::isShared)
@@ -81,12 +160,11 @@ final class SalePlanner {
             }
         }
         for (List<Isolation> group : groupPartitions(unplaced, maxShardLoad * nodeCallsPerSecond)) {
-            if (!IsolationPolicy.startIsolation(view, plan, group, nodeCallsPerSecond, _ -> true, List.of())) {
-                throw new InsufficientNodesException(
-                        "isolating " + group.getFirst().partition(), view, state);
+            if (!IsolationPolicy.startIsolation(view, plan, group, nodeCallsPerSecond, nodeFilter.apply(plan.getState()), List.of())) {
+                return null;
             }
         }
-        return plan.getState();
+        return Layout.assessState(plan.getState());
     }
 
     /** A partition leaves its shared shard only if its rate has risen beyond what that can take. */

@@ -21,25 +21,39 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A tour of 50 dates with 1.09 million calls/s, on 300 nodes in three zones unless a test says otherwise. */
+/** A tour of 50 dates with 780,000 calls/s, on 300 nodes in three zones unless a test says otherwise. */
 final class SalePolicyTest {
     private static final long CAPACITY = SalePlanner.DEFAULT_NODE_CALLS_PER_SECOND;
     private static final List<PartitionRate> TOUR = IntStream.rangeClosed(1, 50)
-            .mapToObj(rank -> new PartitionRate("event:" + rank, (long) (203_000 * Math.pow(rank, -0.9))))
+            .mapToObj(rank -> new PartitionRate("event:" + rank, (long) (145_000 * Math.pow(rank, -0.9))))
             .toList();
 
     @Test
-    void packsATourOntoFewNodesWithinSeconds() {
+    void spreadsATourOverHalfOfTheReservedNodesWithinSeconds() {
         PolicyModel model = createCluster(210, 90);
         isolate(model, TOUR);
         model.runFor(6);
 
         TOUR.forEach(rate -> assertTrue(getOwner(model, rate.partition()).isShared(), rate::toString));
-        assertEquals(8, listSharedShards(model).size());
+        assertEquals(14, listSharedShards(model).size());
         Set<Integer> nodeIds = model.state.collectNodeIds(ShardRecord::isShared);
-        assertTrue(nodeIds.size() <= 19 && Collections.min(nodeIds) >= 210, nodeIds::toString);
+        assertTrue(nodeIds.size() <= 45 && Collections.min(nodeIds) >= 210, nodeIds::toString);
+        assertLeadersHaveNoOtherReplica(model);
         assertSurvivesEachZoneLoss(model);
         assertSettled(model);
+    }
+
+    @Test
+    void givesEachLeaderOfASmallTourItsOwnNode() {
+        PolicyModel model = createCluster(42, 18);
+        isolate(
+                model,
+                TOUR.stream()
+                        .map(rate -> new PartitionRate(rate.partition(), rate.callsPerSecond() / 4))
+                        .toList());
+
+        assertLeadersHaveNoOtherReplica(model);
+        assertSurvivesEachZoneLoss(model);
     }
 
     @Test
@@ -50,7 +64,7 @@ final class SalePolicyTest {
                 .map(shard -> model.state.getDirectory().getRelayNodeIds(shard.shardId()))
                 .collect(Collectors.toSet());
         List<Integer> nodeIds = groups.stream().flatMap(List::stream).toList();
-        assertEquals(5, groups.size());
+        assertEquals(4, groups.size());
         assertEquals(nodeIds.size(), Set.copyOf(nodeIds).size());
         assertTrue(Collections.disjoint(nodeIds, model.state.collectNodeIds(_ -> true)));
         groups.forEach(group -> List.of("z0", "z1", "z2")
@@ -79,7 +93,7 @@ final class SalePolicyTest {
 
         String message = assertThrows(IllegalArgumentException.class, () -> isolate(model, rates))
                 .getMessage();
-        assertTrue(message.contains("event:1 expects callsPerSecond=210001"), message);
+        assertTrue(message.contains("event:1 expects callsPerSecond=150001"), message);
 
         model.applyCommand(new Command.IsolatePartitions(rates, 0, false, true));
         model.runFor(6);
@@ -168,7 +182,7 @@ final class SalePolicyTest {
     void movesAnUnannouncedDateToASharedShardUntilItCools() {
         PolicyModel model = createTour();
         List<List<Integer>> relayNodeIds = listRelayNodeIds(model);
-        model.callRatesByPartition.put("event:99", 30_000L);
+        model.callRatesByPartition.put("event:99", CAPACITY / 7);
         model.busyPercents.put(getOwner(model, "event:99").getDataNodeIds().getFirst(), 90);
 
         model.runFor(5);
@@ -182,6 +196,19 @@ final class SalePolicyTest {
         model.runFor(140);
         assertTrue(getOwner(model, "event:99").isGeneral());
         assertEquals(TOUR.size(), model.state.listIsolations().size());
+    }
+
+    @Test
+    void movesOtherDatesAwayFromALargeUnannouncedOne() {
+        PolicyModel model = createTour();
+        model.callRatesByPartition.put("event:99", CAPACITY * 2 / 5);
+        model.busyPercents.put(getOwner(model, "event:99").getDataNodeIds().getFirst(), 90);
+
+        model.runFor(20);
+
+        ShardRecord shard = getOwner(model, "event:99");
+        assertTrue(shard.isShared() && shard.sumExpectedCallsPerSecond() <= CAPACITY * 0.55, shard::toString);
+        assertSurvivesEachZoneLoss(model);
     }
 
     @Test
@@ -251,6 +278,15 @@ final class SalePolicyTest {
 
         assertTrue(Collections.disjoint(model.state.collectNodeIds(ShardRecord::isShared), model.deadNodeIds));
         assertSurvivesEachZoneLoss(model);
+    }
+
+    private static void assertLeadersHaveNoOtherReplica(PolicyModel model) {
+        List<Integer> nodeIds = listSharedShards(model).stream()
+                .flatMap(shard -> shard.getDataNodeIds().stream())
+                .toList();
+        listSharedShards(model)
+                .forEach(shard -> assertEquals(
+                        1, Collections.frequency(nodeIds, shard.getDataNodeIds().getFirst()), nodeIds::toString));
     }
 
     /** Gives each node every shard that it could win, without using SaleLoads. */
