@@ -95,6 +95,7 @@ final class Leader {
     private long timerBatchNumber;
 
     private long nextTimerNs;
+    private boolean areLinkTimersDue;
     private boolean hasCurrentTime;
     /** Whether this slice stops at a parked call's planned time. New calls may have arrived after it, so none starts. */
     private boolean isTimeHeld;
@@ -330,7 +331,10 @@ final class Leader {
             continueWitnessCheck(nowNs);
             pipeline.setCongested(network.isCongested());
             loans.runTimers();
-            links.runTimers(linkUser, nowNs);
+            areLinkTimersDue = true;
+            if (!cycle.isActive()) {
+                runDueLinkTimers(nowNs);
+            }
             trimBuffersIfIdle();
         }
         if (canExecute && getNextMoveStepNs() <= nowNs) {
@@ -405,12 +409,21 @@ final class Leader {
     /** Returns when to call it again. */
     private long flushDueLinks(long nowNs) {
         if (getFlushTimeNs() <= nowNs) {
+            runDueLinkTimers(nowNs);
             int linkCount = links.flushLinks(nowNs);
             int newCallCount = cycle.recordFlush(
                     executor.getParkedCallCount(), network.isCongested(), pipeline.getBaseIntervalNs(), nowNs);
             pipeline.recordFlush(cycle.isActive() ? linkCount : 0, newCallCount);
         }
         return getFlushTimeNs();
+    }
+
+    /** An active cycle delays the timers until its flush, so that their probes share its packets. */
+    private void runDueLinkTimers(long nowNs) {
+        if (areLinkTimersDue) {
+            areLinkTimersDue = false;
+            links.runTimers(linkUser, nowNs);
+        }
     }
 
     private long getFlushTimeNs() {

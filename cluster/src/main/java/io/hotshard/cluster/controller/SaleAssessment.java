@@ -67,7 +67,8 @@ public final class SaleAssessment {
         Map<Boolean, List<Integer>> nodeIdsByReservation = sharedShards.stream()
                 .flatMap(shard -> state.getDirectory().getRelayNodeIds(shard.shardId()).stream())
                 .distinct()
-                .collect(Collectors.partitioningBy(nodeId -> state.getNode(nodeId).reserved()));
+                .collect(Collectors.partitioningBy(
+                        nodeId -> state.getNode(nodeId).reserved()));
         int generalCount = Math.min(
                 countSurvivors(Objects.requireNonNull(nodeIdsByReservation.get(false))),
                 state.getDirectory().getMaxRelayCount());

@@ -43,12 +43,14 @@ final class SalePlanner {
     private static final double MIN_LOAD_GAIN = 0.05;
 
     /** All but steadyLoad describe the loss of a zone. hasTwoLeaders tells whether one node can then lead two shards. */
-    private record Layout(ClusterState state, double replicaLoad, boolean hasTwoLeaders, double relayLoad, double steadyLoad) {
+    private record Layout(
+            ClusterState state, double replicaLoad, boolean hasTwoLeaders, double relayLoad, double steadyLoad) {
         static Layout assessState(ClusterState state) {
             SaleLoads loads = new SaleLoads(state);
             return new Layout(
                     state,
-                    loads.computeMaxReducibleLoad(true), loads.canLeadTwoShards(),
+                    loads.computeMaxReducibleLoad(true),
+                    loads.canLeadTwoShards(),
                     new SaleAssessment(state).computeRelayLoad(),
                     loads.computeMaxReducibleLoad(false));
         }
@@ -108,7 +110,8 @@ final class SalePlanner {
             planner.tryShardSizes(_ -> _ -> true);
         }
         if (planner.best == null) {
-            throw new InsufficientNodesException("isolating " + isolations.getFirst().partition(), view, state);
+            throw new InsufficientNodesException(
+                    "isolating " + isolations.getFirst().partition(), view, state);
         }
         return planner.best.state();
     }
@@ -147,7 +150,8 @@ final class SalePlanner {
     }
 
     /** Returns null if too few nodes pass nodeFilter. */
-    private @Nullable Layout tryPlacePartitions(double maxShardLoad, Function<ClusterState, Predicate<NodeRecord>> nodeFilter) {
+    private @Nullable Layout tryPlacePartitions(
+            double maxShardLoad, Function<ClusterState, Predicate<NodeRecord>> nodeFilter) {
         Plan plan = new Plan(state);
         state.getDataShards().stream()
                 .filter(ShardRecord::isShared)
@@ -160,7 +164,8 @@ final class SalePlanner {
             }
         }
         for (List<Isolation> group : groupPartitions(unplaced, maxShardLoad * nodeCallsPerSecond)) {
-            if (!IsolationPolicy.startIsolation(view, plan, group, nodeCallsPerSecond, nodeFilter.apply(plan.getState()), List.of())) {
+            if (!IsolationPolicy.startIsolation(
+                    view, plan, group, nodeCallsPerSecond, nodeFilter.apply(plan.getState()), List.of())) {
                 return null;
             }
         }

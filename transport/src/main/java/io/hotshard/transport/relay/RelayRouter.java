@@ -162,7 +162,7 @@ public final class RelayRouter {
         linkDriver.deliverInput(() -> {
             barrier.recordReplies(senderNodeId, intervalNs, clock.getMonotonicNs());
             barrier.submitFrame(senderNodeId, replies.payload().length, () -> {
-                links.getUplinks().expectCalls(senderNodeId);
+                links.getUplinks().expectCalls(senderNodeId, intervalNs);
                 callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, replies, clock.getMonotonicNs()));
             });
         });

@@ -19,6 +19,12 @@ final class Uplinks {
     /** It then waits this long for other such frames. */
     static final long LATE_GATHER_NS = 2_000_000;
 
+    /**
+     * From this batch interval on, the owners' frames leave only with the calls. A second packet in one cycle would cost the leader
+     * two, since Linux acknowledges every second one.
+     */
+    static final long MIN_BURST_INTERVAL_NS = 8_000_000;
+
     private static final class Uplink {
         final int nodeId;
         final ResponseRound owners = new ResponseRound();
@@ -32,12 +38,20 @@ final class Uplinks {
         long deadlineNs = Long.MAX_VALUE;
 
         long lastSendNs = Long.MIN_VALUE;
+        long intervalNs;
+
+        /** Until this time the next burst of calls is expected, and link frames wait for it. */
+        long burstDeadlineNs = Long.MIN_VALUE;
 
         Uplink(int nodeId) {
             this.nodeId = nodeId;
         }
 
         long getSendTimeNs() {
+            return callFrames.isEmpty() ? Math.max(getGatherEndNs(), burstDeadlineNs) : getGatherEndNs();
+        }
+
+        private long getGatherEndNs() {
             if (isRoundOpen && owners.hasResponse()) {
                 return expectsCalls ? deadlineNs : Math.min(deadlineNs, owners.getEndNs());
             }
@@ -64,9 +78,11 @@ final class Uplinks {
         }
     }
 
-    /** Reports that nodeId has sent replies for clients. */
-    void expectCalls(int nodeId) {
-        uplinks.getValue(nodeId).expectsCalls = true;
+    /** Reports that nodeId has sent replies for clients, and closes a batch every intervalNs. */
+    void expectCalls(int nodeId, long intervalNs) {
+        Uplink uplink = uplinks.getValue(nodeId);
+        uplink.intervalNs = intervalNs;
+        uplink.expectsCalls = true;
     }
 
     void addLinkFrame(int nodeId, RoutedLinkFrame frame, long nowNs) {
@@ -115,6 +131,9 @@ final class Uplinks {
     private void sendFrames(Uplink uplink, long nowNs) {
         streams.flushStream(uplink.nodeId, nowNs);
         uplink.callFrames.forEach(frame -> context.sendFrame(uplink.nodeId, frame));
+        if (!uplink.callFrames.isEmpty() && uplink.intervalNs >= MIN_BURST_INTERVAL_NS) {
+            uplink.burstDeadlineNs = nowNs + uplink.intervalNs * 3 / 2;
+        }
         uplink.callFrames.clear();
         if (uplink.isRoundOpen && uplink.owners.hasResponse()) {
             uplink.isRoundOpen = false;

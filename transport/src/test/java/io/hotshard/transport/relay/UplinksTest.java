@@ -45,7 +45,7 @@ final class UplinksTest {
 
     @Test
     void sendsGrantsAndCallsTogetherWhicheverAreReadyFirst() {
-        uplinks.expectCalls(LEADER_NODE_ID);
+        uplinks.expectCalls(LEADER_NODE_ID, 4_000_000);
         addAnswers(OWNER_COUNT, 1_000_000);
         assertEquals(List.of(), sendDueFrames(1_000_000));
         addCalls(2_000_000);
@@ -61,7 +61,7 @@ final class UplinksTest {
 
     @Test
     void sendsGrantsWithoutCallsThatNeverCome() {
-        uplinks.expectCalls(LEADER_NODE_ID);
+        uplinks.expectCalls(LEADER_NODE_ID, 4_000_000);
         addAnswers(OWNER_COUNT, 1_000_000);
         assertEquals(List.of(Kind.LINKS), sendDueFrames(1_000_000 + Uplinks.MAX_GATHER_NS));
     }
@@ -70,6 +70,23 @@ final class UplinksTest {
     void sendsCallsAtOnceWhileNoOwnerHasAnswered() {
         addCalls(1_000_000);
         assertEquals(List.of(Kind.CALLS), sendDueFrames(1_000_000));
+    }
+
+    @Test
+    void holdsGrantsForTheNextCallsOfALongCycle() {
+        long intervalNs = Uplinks.MIN_BURST_INTERVAL_NS;
+        uplinks.expectCalls(LEADER_NODE_ID, intervalNs);
+        addCalls(0);
+        assertEquals(List.of(Kind.CALLS), sendDueFrames(0));
+        addAnswers(OWNER_COUNT, 1_000_000);
+        assertEquals(List.of(), sendDueFrames(intervalNs));
+        addCalls(intervalNs);
+        assertEquals(List.of(Kind.LINKS, Kind.CALLS), sendDueFrames(intervalNs));
+
+        uplinks.startRound(LEADER_NODE_ID, OWNER_COUNT, intervalNs);
+        addAnswers(OWNER_COUNT, intervalNs + 1);
+        assertEquals(List.of(), sendDueFrames(intervalNs * 5 / 2 - 1));
+        assertEquals(List.of(Kind.LINKS), sendDueFrames(intervalNs * 5 / 2));
     }
 
     private void addAnswers(int answerCount, long nowNs) {
