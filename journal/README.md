@@ -324,6 +324,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A node that returned after its repair stopped creating replicas](bugs/operations/removal-check-never-ends.md)
 - [The next owner of a removed node's address could end nodes](bugs/operations/removed-address-ends-nodes.md)
 - [A repeated `remove-node` failed on a local cluster](bugs/operations/repeated-local-removal.md)
+- [`delete-partition` deleted the scheduled calls of another partition with the same hash](bugs/operations/scheduled-calls-of-shared-hash.md)
 - [Errors printed secrets, and a caller's text forged log lines](bugs/operations/secrets-and-forged-lines.md)
 - [The stopped nodes of an ended isolation could not be removed](bugs/operations/spare-shard-blocks-removal.md)
 - [A shard with a stalled executor was healthy, and not hot](bugs/operations/stalled-executor-called-healthy.md)
@@ -410,6 +411,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A log without its checkpoint was deleted with the only copy of a commit](bugs/storage/log-without-checkpoint-deleted.md)
 - [A replica without space for two checkpoints stayed behind, or stayed full](bugs/storage/no-space-for-two-checkpoints.md)
 - [A leader's failed read for an empty follower stopped the shard](bugs/storage/read-fault-stops-shard.md)
+- [A follower that refused a checkpoint never deleted its expired results](bugs/storage/refused-transfer-gets-no-expiry-floor.md)
 - [The warm-up filled the real node's disk](bugs/storage/warm-up-fills-disk.md)
 
 ### Tests

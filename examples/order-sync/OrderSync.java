@@ -1,4 +1,3 @@
-import io.hotshard.api.ChangeType;
 import io.hotshard.client.Change;
 import io.hotshard.client.ChangeFeed;
 import io.hotshard.client.ChangeFeedOptions;
@@ -22,12 +21,14 @@ import java.util.List;
 /** Keeps the orders in PostgreSQL current, and queues one confirmation for each new one. It exits after any error. */
 public final class OrderSync {
     private static final long ADVISORY_LOCK_KEY = 0x6f7264657273L;
+    private static final int EXPORT_BATCH_SIZE = 1000;
 
     private final Connection database;
     private final PreparedStatement putOrder;
     private final PreparedStatement addConfirmation;
     private String cursor;
-    private boolean hasReset;
+    private boolean hasEarlierOrders;
+    private long earlierOrderCount;
 
     private OrderSync(Connection database, String schema) throws SQLException {
         this.database = database;
@@ -35,10 +36,10 @@ public final class OrderSync {
             // A second process waits here. So does a restarted one, until its predecessor's last commit has ended.
             statement.execute("SELECT pg_advisory_lock(" + ADVISORY_LOCK_KEY + ")");
             statement.execute(schema);
-            ResultSet state = statement.executeQuery("SELECT cursor, has_reset FROM feed_state");
+            ResultSet state = statement.executeQuery("SELECT cursor, has_earlier_orders FROM feed_state");
             state.next();
             cursor = state.getString("cursor");
-            hasReset = state.getBoolean("has_reset");
+            hasEarlierOrders = state.getBoolean("has_earlier_orders");
         }
         database.setAutoCommit(false);
         putOrder = database.prepareStatement("""
@@ -58,8 +59,28 @@ public final class OrderSync {
                 HotshardClient client = HotshardClient.connect(ClusterFile.readFile(Path.of(arguments[0])))) {
             OrderSync sync = new OrderSync(database, Files.readString(Path.of(arguments[1])));
             Thread.ofPlatform().daemon().start(new ConfirmationSender(jdbcUrl, URI.create(arguments[3]))::sendForever);
+            if (!sync.hasEarlierOrders) {
+                sync.storeEarlierOrders(client);
+            }
+            System.out.println("Confirming new orders.");
             sync.followFeed(client);
         }
+    }
+
+    /** Marks the orders from before the first start as confirmed. A change does not tell a purchase from a later update. */
+    private void storeEarlierOrders(HotshardClient client) throws SQLException {
+        client.exportTable(Tables.ORDERS, (Order order) -> {
+            try {
+                addConfirmation(order, false);
+                if (++earlierOrderCount % EXPORT_BATCH_SIZE == 0) {
+                    addConfirmation.executeBatch();
+                }
+            } catch (SQLException e) {
+                throw new IllegalStateException("cannot store orderId=" + order.orderId(), e);
+            }
+        });
+        executeUpdate("UPDATE feed_state SET has_earlier_orders = true");
+        database.commit();
     }
 
     private void followFeed(HotshardClient client) throws SQLException {
@@ -81,24 +102,18 @@ public final class OrderSync {
                     executeUpdate(
                             "DELETE FROM orders WHERE event_id = ? AND order_id = ?",
                             change.key().toArray());
-                case RESET -> {
-                    hasReset = true;
+                case RESET ->
                     executeUpdate(
                             "DELETE FROM orders WHERE partition_hash BETWEEN ? AND ?",
                             change.firstHash(),
                             change.lastHash());
-                }
             }
         }
-        executeUpdate("UPDATE feed_state SET cursor = ?, has_reset = ?", page.cursor(), hasReset);
+        executeUpdate("UPDATE feed_state SET cursor = ?", page.cursor());
         database.commit();
     }
 
-    /** The first snapshot has the orders from before this program. One after a RESET can have orders that it has missed. */
     private void addOrder(Change change, Order order) throws SQLException {
-        // A transfer is also a PUT, and can concern an old order that the first snapshot has yet to reach.
-        boolean isPurchase = change.type() == ChangeType.PUT && order.ownerFanId() == order.payerFanId();
-        boolean isDue = !order.refunded() && (isPurchase || hasReset);
         setParameters(
                 putOrder,
                 order.eventId(),
@@ -108,6 +123,11 @@ public final class OrderSync {
                 order.totalCents(),
                 order.refunded());
         putOrder.addBatch();
+        addConfirmation(order, !order.refunded());
+    }
+
+    /** Has no effect if the order already has a confirmation. */
+    private void addConfirmation(Order order, boolean isDue) throws SQLException {
         setParameters(addConfirmation, order.eventId(), order.orderId(), order.payerFanId(), order.totalCents(), isDue);
         addConfirmation.addBatch();
     }

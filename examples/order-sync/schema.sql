@@ -9,7 +9,7 @@ CREATE TABLE IF NOT EXISTS orders (
   PRIMARY KEY (event_id, order_id)
 );
 
--- One row for every order that the feed has delivered. No row is deleted, so no order is confirmed twice.
+-- One row for every order that the first start or the feed has found. No row is deleted, so no order is confirmed twice.
 CREATE TABLE IF NOT EXISTS confirmations (
   event_id bigint,
   order_id bigint,
@@ -20,5 +20,5 @@ CREATE TABLE IF NOT EXISTS confirmations (
 );
 CREATE INDEX IF NOT EXISTS due_confirmations ON confirmations (event_id, order_id) WHERE is_due;
 
-CREATE TABLE IF NOT EXISTS feed_state (cursor text, has_reset boolean NOT NULL);
+CREATE TABLE IF NOT EXISTS feed_state (cursor text, has_earlier_orders boolean NOT NULL);
 INSERT INTO feed_state SELECT NULL, false WHERE NOT EXISTS (SELECT FROM feed_state);

@@ -42,6 +42,12 @@ The connector reads the HTTP route, so its plugin has only Jackson, and runs on 
 the new one. Without transactions, a worker therefore stores a cursor only after the whole page. A page that ends early is discarded before it becomes records.
 `KafkaConnectTest` kills a real worker and restarts the node. The module is not in the release archive, so that `bin/hotshard` builds without downloading Kafka.
 
+## The example's confirmations
+
+`order-sync` first took a `PUT` whose owner is the payer for a purchase, and a snapshot's row for an old order unless a `RESET` had preceded it. Both guesses confirmed old orders
+again: a change has no previous value, and an order no purchase time. Its first start now exports the orders, and marks them as confirmed. Every other order is new, whichever
+change shows it. That reads the table twice, and an order that is paid during the export can count as old.
+
 ## Checks
 
 Half of the simulator's seeds run a `FeedChecker`, and so do the simulations of data loss and range recovery. One consumer reads from the empty cluster on. Others read slices, start

@@ -30,6 +30,19 @@ Clocks decide only when a shard agrees. It does if its floor or an inherited bou
 retention by its own time. Otherwise it answers `UNAVAILABLE` with `UNKNOWN`. The home itself still answers `REQUEST_EXPIRED` alone. A shard
 that knows no version of the function redirects too, since it may have missed a deploy.
 
+## A raised retention
+
+A shard that was down, or whose floor lagged, did not agree under a longer `resultRetentionMs`, so such an ID got `UNAVAILABLE` until the new retention had passed.
+
+| Option | Verdict |
+|---|---|
+| The redirect carries the record shard's retention | The client relays it, so any client could expire the recent IDs of others |
+| Raise every floor by the old retention at the change | The shards see the change at different times, and a wrong clock would delete results |
+| Accept the shortest retention that the shard has ever had | It would weaken the new retention for ever |
+| Each shard logs its shorter retentions, with the last timestamp that each admitted (`RetentionHistory`) | Chosen. An ID was promised only the retention of its time. A move passes the history on, and a backup already merges all floors. |
+
+A shard that has never run under the shorter value, as when nodes have different settings, still answers `UNAVAILABLE` until its own retention has passed.
+
 ## Costs
 
 - An expired call with a computed home takes one round trip for each range, with its arguments, and needs all shards. Its latency was not measured.

@@ -20,8 +20,10 @@ A `UUID` beside a second key cannot fill both slots. It is stored as a digest in
 ## What the design had missed
 - **A deletion can merge with a colliding insertion.** A write set or a loan keeps one effect for each integer key. After `delete(a)` and `put(b)`,
   the feed would deliver only `b`, and a consumer would keep `a` for ever. `EffectWriter.deleteCollidingRow` logs the deletion first.
-- **An owner can lack a returned row's table** during a deploy. For a table that no known version declares, a deletion logs what would be the
-  prefix, and the feed ignores it if the table has none. Such an owner does not detect the merge above, which also needs a collision.
+- **An owner can lack a returned row's table** during a deploy. At first it logged what would be the prefix of a deleted row, but could not detect the merge above.
+  The schema lineage, which a link announces before its next loan, now lists the tables with original keys. Logging a deletion whenever the guessed prefixes differ
+  would have given integer tables false deletions, and holding the return until the owner's deploy would have blocked the link.
+- **A scheduled call knew only its partition's hash.** See [shared hashes](../bugs/operations/scheduled-calls-of-shared-hash.md).
 - **Colliding partition IDs share one stored partition**, so a scan skips the other's rows before it counts its limit.
 
 ## Testing with a real collision

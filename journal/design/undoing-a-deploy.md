@@ -44,6 +44,10 @@ One column for each field, instead of one section for each revision, makes the c
 ⚠ An older version keeps a row's unknown bytes, but can reorder or shorten the list that they extend. Matching by index would then give one element
 another's value. So each value in a row has a checksum of its outermost list element. The innermost is not enough: equal inner records can be in different elements.
 
+Elements that are equal to the older version have equal checksums, and are matched in order. After it had removed the first of two, the second got the first one's value.
+No reader can tell which was removed, so the remaining ones now get the defaults, unless all had equal values. An added equal element gets the default and the earlier ones keep
+their values, since defaults for all would lose data in the common case of an append. Removing one and adding an equal one leaves the same bytes, so it counts as no change.
+
 `ColumnLayout` converts between the columns and the inline form, so the generated codecs and the JSON transcoders are unchanged, and types without
 nested `@Since` pay nothing. The conversion builds a tree, and was not timed. Arguments of such a type are not trimmed at the size limit.
 

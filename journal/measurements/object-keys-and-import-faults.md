@@ -1,7 +1,7 @@
 # String keys and import under faults
 
 Checkers that share no code with the product found no lost or wrong row on real processes. Directed tests found six defects in `import` and
-`delete-partition`, of which one is open. All processes shared four cores, and each test ran once.
+`delete-partition`. All processes shared four cores, and each test ran once.
 
 ## Method
 
@@ -26,7 +26,7 @@ Calls went over HTTP, and a model in Python computed the expected rows.
 | After that fix, a file of the withdrawn version conflicted with identical rows. | The comparison never included them. | Fixed: either form is identical, and so are the defaults of fields that the stored row lacks. |
 | An export from before an appended field could not be imported. | Only the running version parsed it. | Fixed by `import --application` |
 | `export --partition` and `delete-partition` refused a digest, which the manual allowed. | A numeric string without quotes would otherwise report an erasure of no rows. | The manual is corrected. |
-| `delete-partition` deletes the scheduled calls of a colliding partition ID. | A scheduled call stores only its partition's hash. | Open. A fix must store the original ID, or run the function's home selector. |
+| `delete-partition` deletes the scheduled calls of a colliding partition ID. | A scheduled call stores only its partition's hash. | [Fixed](../bugs/operations/scheduled-calls-of-shared-hash.md) |
 
 ## Not tested
 

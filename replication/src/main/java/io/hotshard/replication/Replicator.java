@@ -684,7 +684,7 @@ final class Replicator {
                         log, Math.max(nextIndex - 1, log.getStartPosition().index()));
         Append heartbeat = createAppend(previous, List.of());
         frameSender.sendMessage(heartbeat);
-        if (paused && checkpointSender == null) {
+        if ((paused || hasRefusedTransfer) && checkpointSender == null) {
             context.sendMessage(nodeId, new PauseNotice(createHeader(), context.getExpiryFloor()));
         }
         heartbeatDue = false;

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.cli.CommandProcesses.Child;
+import io.hotshard.client.ChangeFeed;
+import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus;
@@ -29,6 +31,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,15 +82,9 @@ final class OrderSyncExampleTest {
                                     EVENT_ID, List.of(new SectionSpec("floor", 20, 20, 1)), null, null, null))
                     .getValue();
             long earlierOrderId = purchaseSeat(client, 0);
+            storeCursorBeforeTransfers(client, jdbcUrl, earlierOrderId);
             Child consumer = processes.startJava(arguments);
             waitForCopy(client, jdbcUrl);
-            // A transfer can precede its order's row in the first snapshot.
-            assertEquals(
-                    1,
-                    queryRows(jdbcUrl, "DELETE FROM confirmations RETURNING order_id")
-                            .size());
-            client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, earlierOrderId, 0, 1))
-                    .getValue();
             Set<String> expectedKeys = new HashSet<>();
 
             for (int round = 0; round < ROUND_COUNT; round++) {
@@ -118,6 +115,22 @@ final class OrderSyncExampleTest {
         } finally {
             mail.stop(0);
         }
+    }
+
+    /** As during a long first snapshot, the consumer's first change of the order then shows it with its buyer. */
+    private static void storeCursorBeforeTransfers(HotshardClient client, String jdbcUrl, long orderId)
+            throws Exception {
+        client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, orderId, 0, 1))
+                .getValue();
+        try (ChangeFeed feed = client.openChangeFeed(List.of(Tables.ORDERS), ChangeFeedOptions.DEFAULT);
+                Connection database = DriverManager.getConnection(jdbcUrl);
+                Statement statement = database.createStatement()) {
+            statement.execute(Files.readString(EXAMPLE.resolve("schema.sql")));
+            statement.execute("UPDATE feed_state SET cursor = '"
+                    + feed.readPage(Duration.ZERO).cursor() + "'");
+        }
+        client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, orderId, 1, 0))
+                .getValue();
     }
 
     private static int waitForLeader(TestCluster cluster) throws Exception {

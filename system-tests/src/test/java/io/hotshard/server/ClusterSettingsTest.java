@@ -28,8 +28,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 final class ClusterSettingsTest {
     private static final DepositRequest DEPOSIT = new DepositRequest(1, 1);
@@ -62,9 +60,6 @@ final class ClusterSettingsTest {
 
     /** Like one with a computed home, a call of an unknown function needs every shard to confirm its expiry. */
     @Test
-    @ExpectedToFail(
-            value = "a shard confirms only the timestamps that are below its floor or older than its retention",
-            withExceptions = AssertionFailedError.class)
     void confirmsExpiryOnAllShardsUnderLongerRetention() throws IOException {
         cluster = new TestCluster(directory, 2, 1, Transport.LOOPBACK, Map.of("resultRetentionMs", 3_000L), null)
                 .startAllNodes();

@@ -34,6 +34,7 @@ final class SimulatedConsumer {
     private final boolean snapshot;
     private final NavigableMap<Long, List<RowChange>> changesByHash = new TreeMap<>();
     private final List<ShardRange> resetRanges = new ArrayList<>();
+    private final BitSet tableIds = new BitSet();
     private final PollTimer pollTimer;
     private @Nullable ChangeConsumer consumer;
     private @Nullable String cursor;
@@ -54,6 +55,11 @@ final class SimulatedConsumer {
         clusterId = newClusterId;
     }
 
+    /** Also reads a table that the cluster's first application lacks. */
+    void addTable(int tableId) {
+        tableIds.set(tableId);
+    }
+
     /** listener gets each stored chunk in the format of {@link ChangeReader}. */
     void setChunkListener(Consumer<byte[]> listener) {
         chunkListener = listener;
@@ -62,13 +68,12 @@ final class SimulatedConsumer {
     /** Starts a process from the stored cursor. A running one loses its buffer. */
     void restartProcess(boolean reset, boolean exitWhenIdle, int bufferBytes) {
         stopProcess();
-        BitSet tableIds = new BitSet();
         cluster.getCatalog().getTables().forEach(table -> tableIds.set(table.getId()));
         consumer = new ChangeConsumer(
                 SimulatedClient.listSeedAddresses(cluster),
                 clusterId,
                 "token",
-                new Subscription(tableIds, slice, cursor, snapshot, reset, exitWhenIdle, bufferBytes),
+                new Subscription((BitSet) tableIds.clone(), slice, cursor, snapshot, reset, exitWhenIdle, bufferBytes),
                 SimulatedClient.createConnector(
                         cluster.getNetwork(), cluster.getClientEndpoints().getLast(), pollTimer::requestPoll),
                 cluster.getEvents(),

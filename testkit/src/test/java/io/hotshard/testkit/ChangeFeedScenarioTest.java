@@ -184,7 +184,8 @@ final class ChangeFeedScenarioTest {
     @Test
     void requiresTheBorrowersVersionForAReturnedRow() {
         Catalog catalog = new Catalog(new CounterApplication(), 1, FunctionMonitor.NONE)
-                .withRelease("second", new SchemaLineage(0, 1, List.of(1L, 2L)), List.of(), LegacyResults.NONE);
+                .withRelease(
+                        "second", new SchemaLineage(0, 1, List.of(1L, 2L), List.of()), List.of(), LegacyResults.NONE);
         scenario.getHosts(HOME).forEach(host -> host.deliverInput(replica -> replica.updateCatalog(catalog)));
         scenario.runForRoundTrip();
         scenario.sendCall(INCREMENT, HOME, counter, scenario.getCounterId(OWNER, 0))

@@ -16,11 +16,14 @@ import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.TallyApplication.RawEntry;
 import io.hotshard.testkit.TallyApplication.Tally;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -127,6 +130,51 @@ final class HomeRecordExpiryTest {
         cluster.runFor(RETENTION_MS + 1000);
 
         assertOutcomeIsUnknownAndRetryable(createRequestId(0));
+    }
+
+    @Test
+    void confirmsExpiryUnderARaisedRetention() {
+        RequestId requestId = expireOnRecordShard();
+        getHost(HOME).openReplica();
+        cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        raiseRetention(HOME);
+
+        assertError(
+                ErrorCode.REQUEST_EXPIRED,
+                requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get());
+    }
+
+    /** OWNER no longer had the short retention when the ID was created, and learns of it from the range that it gets. */
+    @Test
+    void confirmsExpiryUnderTheShorterRetentionOfAnEarlierOwner() {
+        raiseRetention(OWNER);
+        cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
+        RequestId requestId = createRequestId(0);
+        cluster.runFor(RETENTION_MS + 1000);
+        List.of(HOME, THIRD).forEach(this::raiseRetention);
+        ShardRange range = getHost(HOME).findStatus().ranges().owned().getFirst();
+        getHost(HOME).deliverInput(replica -> assertTrue(replica.startMove(range.withShardId(OWNER))));
+        cluster.runFor(1000);
+
+        assertError(
+                ErrorCode.REQUEST_EXPIRED,
+                requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get());
+    }
+
+    /** Returns an ID that is below the floors of all shards but HOME, which is closed. The others have a raised retention. */
+    private RequestId expireOnRecordShard() {
+        RequestId requestId = createRequestId(0);
+        getHost(HOME).closeReplica();
+        cluster.runFor(RETENTION_MS + 1000);
+        raiseRetention(OWNER);
+        raiseRetention(THIRD);
+        return requestId;
+    }
+
+    private void raiseRetention(int shardId) {
+        getHost(shardId)
+                .deliverInput(
+                        replica -> replica.updateOptions(Scenario.createShardOptions(100 * RETENTION_MS, GIB, GIB)));
     }
 
     private void assertOutcomeIsUnknownAndRetryable(RequestId requestId) {

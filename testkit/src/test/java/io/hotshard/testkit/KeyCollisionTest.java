@@ -16,8 +16,16 @@ import static io.hotshard.testkit.ObjectKeyApplication.Operation.SCAN_LABELS;
 import static io.hotshard.testkit.ObjectKeyApplication.RUN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.testkit.ObjectKeyApplication.Operation;
 import io.hotshard.testkit.ObjectKeyApplication.Rejection;
@@ -36,8 +44,20 @@ import org.junit.jupiter.api.Test;
 final class KeyCollisionTest {
     private static final int TIMEOUT_MS = 60_000;
 
+    private static final class EmptyApplication implements Application {
+        @Override
+        public List<Table<?>> getTables() {
+            return List.of();
+        }
+
+        @Override
+        public List<TransactionFunction<?, ?>> getFunctions() {
+            return List.of();
+        }
+    }
+
     @AutoClose
-    private final SimulatedCluster cluster =
+    private SimulatedCluster cluster =
             new SimulatedCluster(0, new ObjectKeyApplication(), ClusterOptions.createUnreplicated(4));
 
     @BeforeEach
@@ -115,6 +135,29 @@ final class KeyCollisionTest {
         }
     }
 
+    @Test
+    void deliversAMergedDeletionFromAnOwnerWhoseVersionLacksTheTable() {
+        String home = findRemoteHome();
+        Catalog catalog = new Catalog(new ObjectKeyApplication(), 1, FunctionMonitor.NONE);
+        List<Schema> history = List.of(catalog.getSchema());
+        SchemaLineage lineage =
+                new SchemaLineage(0, 1, List.of(1L, 2L), SchemaLineage.listOriginalKeyTableIds(history));
+        cluster.close();
+        cluster = new SimulatedCluster(0, new EmptyApplication(), ClusterOptions.createUnreplicated(4));
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+        cluster.getShards()
+                .get(findShardId(home))
+                .findLeader()
+                .deliverInput(replica ->
+                        replica.updateCatalog(catalog.withRelease("second", lineage, history, LegacyResults.NONE)));
+        runSteps(home, createStep(PUT_ACCOUNT, FIRST_TEXT));
+
+        List<String> changes = recordChanges(
+                () -> runSteps(home, createStep(DELETE_ACCOUNT, FIRST_TEXT), createStep(PUT_ACCOUNT, COLLIDING_TEXT)));
+
+        assertEquals(List.of("DELETE " + FIRST_TEXT, "PUT " + COLLIDING_TEXT), changes);
+    }
+
     private void checkCollision(String home, Operation get, Operation put, Operation delete) {
         assertCollision(home, createStep(put, FIRST_TEXT), createStep(put, COLLIDING_TEXT));
         runSteps(home, createStep(put, FIRST_TEXT));
@@ -132,6 +175,7 @@ final class KeyCollisionTest {
     private List<String> recordChanges(Runnable action) {
         List<String> changes = new ArrayList<>();
         SimulatedConsumer consumer = new SimulatedConsumer(cluster, new SplittableRandom(0), null, false);
+        consumer.addTable(ObjectKeyApplication.ACCOUNTS.getId());
         consumer.setChunkListener(chunk -> {
             for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
                 changes.add(reader.getType() + " "

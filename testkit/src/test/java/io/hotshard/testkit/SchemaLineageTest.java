@@ -147,7 +147,7 @@ final class SchemaLineageTest {
     @Test
     void keepsDigestOfSchema() throws IOException {
         String json = """
-                {"tables":[{"id":1,"name":"t","partitionKind":"k","lendable":true,"keys":["id"],\
+                {"tables":[{"id":1,"name":"t","partitionKind":"k","lendable":true,"keys":["long id"],\
                 "fields":[{"name":"f","type":"record","fields":[{"name":"g","type":"enum","constants":["A"]}]}]}],\
                 "functions":[{"name":"n","homeKind":"k","readOnly":true,"internal":true,"arguments":[{"name":"a"}],\
                 "value":[{"name":"v"}],"rejections":["R"],"home":"h","revised":true}]}""";
@@ -188,7 +188,7 @@ final class SchemaLineageTest {
         Catalog catalog = new Catalog(new CounterApplication(), version, FunctionMonitor.NONE);
         return catalog.withRelease(
                 "",
-                new SchemaLineage(firstVersion, version, List.of(schemaDigests)),
+                new SchemaLineage(firstVersion, version, List.of(schemaDigests), List.of()),
                 List.of(),
                 catalog.getLegacyResults());
     }

@@ -20,9 +20,11 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
+import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.SystemFunctions.Conflict;
 import io.hotshard.api.SystemFunctions.ConflictPolicy;
@@ -61,8 +63,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The functions behind import and delete-partition, beside loans, cached rows, scheduled calls and faults. */
 final class SystemFunctionsTest {
@@ -88,9 +88,27 @@ final class SystemFunctionsTest {
             .homeInKey(EMAIL, Account::email)
             .writes((context, account) -> DELETE_ROWS.getBody().execute(context, createFirstStep(account.email())));
 
+    private static final TransactionFunction<Script, ScheduledCall> SCHEDULE_IN = TransactionFunction.define(
+                    "scheduleIn", Script.class, ScheduledCall.class)
+            .homeInKey(EMAIL, Script::home)
+            .writes((context, _) -> Result.ok(
+                    context.schedule(context.getTimeMs() + DELAY_MS, RUN, new Script(FIRST_TEXT, List.of()))));
+
+    record Cancellation(String home, ScheduledCall call) {}
+
+    private static final TransactionFunction<Cancellation, Empty> CANCEL = TransactionFunction.define(
+                    "cancel", Cancellation.class, Empty.class)
+            .homeInKey(EMAIL, Cancellation::home)
+            .writes((context, cancellation) -> {
+                context.cancel(cancellation.call());
+                return Result.ok();
+            });
+
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(
-            0, new ObjectKeyApplication(SCHEDULE, CALL_HOST), ClusterOptions.createUnreplicated(2));
+            0,
+            new ObjectKeyApplication(SCHEDULE, CALL_HOST, SCHEDULE_IN, CANCEL),
+            ClusterOptions.createUnreplicated(2));
 
     private final Requests requests = cluster.getRequests();
 
@@ -238,14 +256,44 @@ final class SystemFunctionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a scheduled call stores only the hash of its partition",
-            withExceptions = AssertionFailedError.class)
     void keepsTheScheduledCallsOfACollidingPartition() {
         call(SCHEDULE, new Account(FIRST_TEXT, 1));
 
-        assertEquals(
-                0, deletePartition(createFirstStep(COLLIDING_TEXT)).getFirst().scheduledCallCount());
+        assertEquals(0, countDeletedCalls(createFirstStep(COLLIDING_TEXT)));
+        assertEquals(1, countDeletedCalls(createFirstStep(FIRST_TEXT)));
+    }
+
+    @Test
+    void keepsTheScheduledCallsOfAnotherKindWithTheSameHash() {
+        call(SCHEDULE, new Account("a", 1));
+        long emailId = PartitionKind.computePartitionId("a");
+        PartitionKind gate = BARCODES.getPartitionKind();
+        long gateId = gate.getPartitionId(EMAIL.hashPartition(emailId));
+
+        assertEquals(0, countDeletedCalls(DeletionStep.createFirstStep(gate, gateId, null)));
+        assertEquals(1, countDeletedCalls(DeletionStep.createFirstStep(EMAIL, emailId, null)));
+    }
+
+    @Test
+    void neitherSchedulesNorCancelsACallOfACollidingPartition() {
+        HotshardException error = requests.submitCall(
+                        SCHEDULE_IN, new Script(COLLIDING_TEXT, List.of()), requests.createRequestId(SCHEDULE_IN))
+                .get()
+                .error();
+        assertTrue(String.valueOf(error).contains("another home partition"), String.valueOf(error));
+        ScheduledCall scheduled = call(SCHEDULE_IN, new Script(FIRST_TEXT, List.of()));
+        ScheduledCall cancelled = call(SCHEDULE_IN, new Script(FIRST_TEXT, List.of()));
+
+        call(CANCEL, new Cancellation(COLLIDING_TEXT, scheduled));
+        call(CANCEL, new Cancellation(FIRST_TEXT, cancelled));
+
+        assertEquals(1, countDeletedCalls(createFirstStep(FIRST_TEXT)));
+    }
+
+    private int countDeletedCalls(DeletionStep firstStep) {
+        return deletePartition(firstStep).stream()
+                .mapToInt(DeletionResult::scheduledCallCount)
+                .sum();
     }
 
     /** The shard is idle, so only the cost of the empty log objects makes its next base due. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * its unescaped JSON string. That is a storage format. It uses the JSON form so that a command can locate a partition without the schema.
  */
 public final class KeyDigest {
-    private static final int DIGEST_BYTES = 32;
+    public static final int DIGEST_BYTES = 32;
+
     private static final ThreadLocal<KeyDigest> INSTANCES = ThreadLocal.withInitial(KeyDigest::new);
 
     private final MessageDigest sha256;
@@ -33,6 +34,13 @@ public final class KeyDigest {
         return partitionId instanceof Number number && isInteger(number)
                 ? number.longValue()
                 : digestText(encodeText(partitionId)).getFirstWord();
+    }
+
+    /** Returns all DIGEST_BYTES of a partition ID's digest, or null for an integer. */
+    public static byte @Nullable [] computeWholeDigest(Object partitionId) {
+        return partitionId instanceof Number
+                ? null
+                : digestText(encodeText(partitionId)).digest.clone();
     }
 
     static boolean isInteger(Number key) {

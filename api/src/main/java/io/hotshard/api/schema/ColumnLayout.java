@@ -4,9 +4,9 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.ValueType.Kind;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An earlier version keeps the trailing columns of a row, although it can change a list or an optional value that they
  * extend. So in a row such a column starts with a count, and each value follows the checksum of the outermost element
- * that contains it. An element without a match gets the default.
+ * that contains it. An element without a match gets the default. So do the remaining ones of equal elements with different
+ * values, of which that version has removed some.
  */
 public record ColumnLayout(Slot root, List<Column> columns) {
     /** Decodes as the default of any type. */
@@ -145,11 +148,12 @@ public record ColumnLayout(Slot root, List<Column> columns) {
     /** Returns the inline form. Later columns remain in input. Throws MalformedDataException. */
     public ByteWriter readColumns(ByteReader input, Usage usage) {
         Node record = new Node(root, new byte[0], new Node[root.children.size()]);
+        Set<Node> ambiguousElements = Collections.newSetFromMap(new IdentityHashMap<>());
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
             List<Occurrence> occurrences = listOccurrences(record, columnIndex);
             boolean isMissing = !input.hasRemaining();
             if (!isMissing && hasChecksums(columnIndex, usage)) {
-                readMatchedValues(input, columnIndex, occurrences);
+                readMatchedValues(input, columnIndex, occurrences, ambiguousElements);
                 continue;
             }
             for (Occurrence occurrence : occurrences) {
@@ -173,20 +177,48 @@ public record ColumnLayout(Slot root, List<Column> columns) {
         return usage == Usage.ROW && columns.get(columnIndex).isRepeated;
     }
 
-    private void readMatchedValues(ByteReader input, int columnIndex, List<Occurrence> occurrences) {
+    private void readMatchedValues(
+            ByteReader input, int columnIndex, List<Occurrence> occurrences, Set<Node> ambiguousElements) {
         Slot slot = findColumnSlot(root, columnIndex).orElseThrow();
-        Map<Integer, ArrayDeque<Node>> valuesByChecksum = new HashMap<>();
+        Map<Integer, List<Node>> valuesByChecksum = new HashMap<>();
         for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
             valuesByChecksum
-                    .computeIfAbsent(input.readInt(), checksum -> new ArrayDeque<>())
+                    .computeIfAbsent(input.readInt(), checksum -> new ArrayList<>())
                     .add(readNode(slot, input, columnIndex));
         }
         IdentityHashMap<Node, Integer> checksums = new IdentityHashMap<>();
-        for (Occurrence occurrence : occurrences) {
-            ArrayDeque<Node> values = valuesByChecksum.get(getChecksum(occurrence, checksums));
-            occurrence.record.children[occurrence.componentIndex] =
-                    values == null || values.isEmpty() ? createDefault(slot, Usage.ROW) : values.remove();
-        }
+        Map<Integer, List<Occurrence>> occurrencesByChecksum =
+                occurrences.stream().collect(Collectors.groupingBy(occurrence -> getChecksum(occurrence, checksums)));
+        occurrencesByChecksum.forEach((checksum, matches) -> {
+            List<Node> values = valuesByChecksum.getOrDefault(checksum, List.of());
+            if (matches.size() < values.size() && !areEqualForEachElement(values, matches)) {
+                matches.forEach(occurrence -> ambiguousElements.add(occurrence.element));
+            }
+            for (int index = 0; index < matches.size(); index++) {
+                Occurrence occurrence = matches.get(index);
+                occurrence.record.children[occurrence.componentIndex] = index < values.size()
+                                && !ambiguousElements.contains(occurrence.element)
+                        ? values.get(index)
+                        : createDefault(slot, Usage.ROW);
+            }
+        });
+    }
+
+    /** matches are in equal elements, so each of those has equally many of values. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean areEqualForEachElement(List<Node> values, List<Occurrence> matches) {
+        int valuesPerElement = (int) matches.stream()
+                .filter(occurrence -> occurrence.element == matches.get(0).element)
+                .count();
+        return IntStream.range(valuesPerElement, values.size())
+                .allMatch(index ->
+                        Arrays.equals(encodeNode(values.get(index)), encodeNode(values.get(index - valuesPerElement))));
+    }
+
+    private static byte[] encodeNode(Node node) {
+        ByteWriter bytes = new ByteWriter();
+        writeNode(node, ALL_COLUMNS, bytes);
+        return bytes.toByteArray();
     }
 
     private static Optional<Slot> findColumnSlot(Slot slot, int columnIndex) {

@@ -1,6 +1,7 @@
 package io.hotshard.api.schema;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -9,10 +10,22 @@ import java.util.stream.Stream;
  *
  * @param firstVersion the version of the last restore, which discards the preceding schemas, or 0
  * @param lastVersion the newest version that has contributed
+ * @param originalKeyTableIds the tables of those schemas whose rows start with original keys. An owner needs them for the
+ *     returned rows of a table that its own version lacks.
  */
-public record SchemaLineage(long firstVersion, long lastVersion, List<Long> schemaDigests) {
+public record SchemaLineage(
+        long firstVersion, long lastVersion, List<Long> schemaDigests, List<Integer> originalKeyTableIds) {
     /** That of a new shard, of one that an earlier release has written, and of a catalog that no deploy has checked. */
-    public static final SchemaLineage EMPTY = new SchemaLineage(0, 0, List.of());
+    public static final SchemaLineage EMPTY = new SchemaLineage(0, 0, List.of(), List.of());
+
+    public static List<Integer> listOriginalKeyTableIds(List<Schema> schemas) {
+        return schemas.stream()
+                .flatMap(schema -> schema.tables().stream())
+                .filter(Schema.TableSchema::hasOriginalKeys)
+                .map(Schema.TableSchema::id)
+                .distinct()
+                .toList();
+    }
 
     /** Returns whether every version of the cluster includes this lineage. */
     public boolean hasOnlyInitialSchema() {
@@ -33,13 +46,17 @@ public record SchemaLineage(long firstVersion, long lastVersion, List<Long> sche
 
     public SchemaLineage mergeWith(SchemaLineage other) {
         long maxFirstVersion = Math.max(firstVersion, other.firstVersion);
+        List<SchemaLineage> parts = Stream.of(this, other)
+                .filter(lineage -> lineage.firstVersion == maxFirstVersion)
+                .toList();
         return new SchemaLineage(
                 maxFirstVersion,
                 Math.max(lastVersion, other.lastVersion),
-                Stream.of(this, other)
-                        .filter(lineage -> lineage.firstVersion == maxFirstVersion)
-                        .flatMap(lineage -> lineage.schemaDigests.stream())
-                        .distinct()
-                        .toList());
+                mergeLists(parts, SchemaLineage::schemaDigests),
+                mergeLists(parts, SchemaLineage::originalKeyTableIds));
+    }
+
+    private static <T> List<T> mergeLists(List<SchemaLineage> lineages, Function<SchemaLineage, List<T>> accessor) {
+        return lineages.stream().map(accessor).flatMap(List::stream).distinct().toList();
     }
 }

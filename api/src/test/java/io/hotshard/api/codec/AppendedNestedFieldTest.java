@@ -87,6 +87,26 @@ final class AppendedNestedFieldTest {
     }
 
     @Test
+    void givesNoElementTheFieldsOfAnEqualOneThatOldVersionHasRemoved() {
+        Section unlabeled = new Section("floor", new Seat(3, null), ROOF.boxes());
+        Section withDefaults = new Section("floor", new Seat(3, null), null);
+
+        assertEquals(List.of(withDefaults), rewriteSections(List.of(FLOOR, unlabeled), List.of(OLD_FLOOR)));
+        assertEquals(List.of(withDefaults), rewriteSections(List.of(unlabeled, FLOOR), List.of(OLD_FLOOR)));
+    }
+
+    @Test
+    void keepsFieldsOfEqualElementsUnlessTheyAreAmbiguous() {
+        List<Section> sections = List.of(FLOOR, new Section("floor", new Seat(3, "back"), null));
+
+        assertEquals(sections, rewriteSections(sections, List.of(OLD_FLOOR, OLD_FLOOR)));
+        assertEquals(List.of(ROOF), rewriteSections(List.of(ROOF, ROOF), List.of(OLD_ROOF)));
+        assertEquals(
+                List.of(ROOF, new Section("roof", null, null)),
+                rewriteSections(List.of(ROOF), List.of(OLD_ROOF, OLD_ROOF)));
+    }
+
+    @Test
     void readsRowOfOldVersion() {
         ByteWriter row = new ByteWriter();
         Codecs.getRowCodec(OldEvent.class).encodeValue(OLD_EVENT, row);
@@ -103,15 +123,27 @@ final class AppendedNestedFieldTest {
                 "Unordered.second follows a component with @Since(2), so it needs at least that", error.getMessage());
     }
 
-    /** Returns EVENT after the old version has replaced its sections, and has kept the bytes that it does not know. */
+    private static List<Section> rewriteSections(List<Section> storedSections, List<OldSection> sections) {
+        return rewriteRow(new Event(1, storedSections, EVENT.stage(), 70, 5L), sections)
+                .sections();
+    }
+
     private static Event rewriteRow(List<OldSection> sections) {
+        return rewriteRow(EVENT, sections);
+    }
+
+    /** Returns event after the old version has replaced its sections, and has kept the bytes that it does not know. */
+    private static Event rewriteRow(Event event, List<OldSection> sections) {
         RowCodec<Event> codec = Codecs.getRowCodec(Event.class);
         RowCodec<OldEvent> oldCodec = Codecs.getRowCodec(OldEvent.class);
         ByteWriter row = new ByteWriter();
-        codec.encodeValue(EVENT, row);
-        assertTrue(row.getLength() <= codec.measureMaxBytes(EVENT));
+        codec.encodeValue(event, row);
+        assertTrue(row.getLength() <= codec.measureMaxBytes(event));
         ByteReader reader = new ByteReader(row.toByteArray());
-        assertEquals(OLD_EVENT, oldCodec.decodeRow(1, 0, 0, reader));
+        List<OldSection> expectedSections = event.sections().stream()
+                .map(section -> section.name().equals("floor") ? OLD_FLOOR : OLD_ROOF)
+                .toList();
+        assertEquals(new OldEvent(1, expectedSections, OLD_EVENT.stage(), 70), oldCodec.decodeRow(1, 0, 0, reader));
         row.clear();
         oldCodec.encodeValue(new OldEvent(1, sections, OLD_EVENT.stage(), OLD_EVENT.price()), row);
         row.writeBytes(reader.readBytes(reader.getRemainingBytes()));

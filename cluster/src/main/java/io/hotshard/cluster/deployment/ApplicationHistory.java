@@ -72,7 +72,8 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
         return new SchemaLineage(
                 firstVersion,
                 version,
-                schemas.stream().map(Documents::computeStableDigest).toList());
+                schemas.stream().map(Documents::computeStableDigest).toList(),
+                SchemaLineage.listOriginalKeyTableIds(schemas));
     }
 
     /**

@@ -13,6 +13,7 @@ import io.hotshard.api.Priority;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.RetentionHistory;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.history.HistoryHeader;
@@ -83,11 +84,12 @@ final class DecoderFuzzTest {
                         8,
                         1,
                         SchemaLineage.EMPTY),
-                new LineageMessage(new SchemaLineage(1, 2, List.of(3L, 4L))),
+                new LineageMessage(new SchemaLineage(1, 2, List.of(3L, 4L), List.of(5))),
                 new MoveMessage.ImageRequest(1, 2, RANGE, 3),
                 new MoveMessage.ImageChunk(1, 2, MoveMessage.ImageChunk.Kind.LAST, createBatch()),
                 new MoveMessage.Progress(1, 2),
-                new MoveMessage.Activate(1, bounds, 4, 5, 6),
+                new MoveMessage.Activate(
+                        1, bounds, 4, 5, 6, new RetentionHistory(8, List.of(new RetentionHistory.Period(7, 9)))),
                 new MoveMessage.Activated(1),
                 new MoveMessage.Query(1),
                 new MoveMessage.Abort(1));

@@ -94,7 +94,8 @@ public final class CommitPipeline {
         this.streams = streams;
         this.heap = heap;
         this.pacer = new BatchPacer(replica::getCommitLatencyNs, minIntervalNs);
-        this.effects = new EffectWriter(store.getRows(), store.getResults(), metadata::recordResult);
+        this.effects = new EffectWriter(
+                store.getRows(), store.getResults(), metadata::recordResult, metadata.getLineage()::getValue);
         this.openBatch = new Batch(shardId, store.getRows());
     }
 

@@ -3,11 +3,13 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +30,12 @@ public final class EffectWriter implements EffectSink {
     private @Nullable RangeCopy rangeCopy;
 
     /** resultListener receives the timestamp of each added result's request ID. */
-    EffectWriter(RowStore rows, ResultStore results, LongConsumer resultListener) {
+    EffectWriter(RowStore rows, ResultStore results, LongConsumer resultListener, Supplier<SchemaLineage> lineage) {
         this.resultListener = resultListener;
         this.rows = rows;
         this.results = results;
         this.undoLog = new UndoLog(rows);
-        this.originalKeys = new OriginalKeyReader(rows);
+        this.originalKeys = new OriginalKeyReader(rows, lineage);
     }
 
     public void updateCatalog(Catalog catalog) {
@@ -95,7 +97,7 @@ public final class EffectWriter implements EffectSink {
 
     /** A write set or a loan merges the deletion of a row with the insertion of one that has its digests. The feed needs both. */
     public void deleteCollidingRow(Effect put, byte[] values) {
-        if (originalKeys.isDeclared(put.tableId) && originalKeys.replacesOtherRow(put, values)) {
+        if (originalKeys.hasOriginals(put.tableId) && originalKeys.replacesOtherRow(put, values)) {
             deleteRow(put.partitionHash, put.tableId, put.firstKey, put.secondKey);
         }
     }

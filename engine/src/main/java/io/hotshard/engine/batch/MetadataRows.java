@@ -15,6 +15,7 @@ final class MetadataRows {
     static final long SCHEMA_3_BOUNDS_KEY = 4;
     static final long INHERITED_BOUNDS_KEY = 5;
     static final long LINEAGE_KEY = 6;
+    static final long RETENTION_KEY = 7;
 
     private MetadataRows() {}
 

@@ -5,7 +5,9 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.OriginalKeys;
 import io.hotshard.api.schema.Schema;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.storage.rows.RowStore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link OriginalKeys} of stored rows, which the log needs so that the change feed can name a deleted row. */
@@ -14,13 +16,15 @@ final class OriginalKeyReader {
     private static final byte[] NO_ORIGINALS = {};
 
     private final RowStore rows;
+    private final Supplier<SchemaLineage> lineage;
     private final ByteWriter storedValue = new ByteWriter(0);
     // No deploy changes the key of a table. Both are false for one that no known version declares.
     private final boolean[] hasOriginalsByTableId = new boolean[TABLE_COUNT];
     private final boolean[] lacksOriginalsByTableId = new boolean[TABLE_COUNT];
 
-    OriginalKeyReader(RowStore rows) {
+    OriginalKeyReader(RowStore rows, Supplier<SchemaLineage> lineage) {
         this.rows = rows;
+        this.lineage = lineage;
     }
 
     void updateCatalog(Catalog catalog) {
@@ -35,19 +39,17 @@ final class OriginalKeyReader {
         }
     }
 
-    /** Returns whether a known version declares the table with original keys. */
-    boolean isDeclared(int tableId) {
-        return hasOriginalsByTableId[tableId];
+    /** During a deploy, a borrower can return a row of a table that this shard knows only from the borrower's lineage. */
+    boolean hasOriginals(int tableId) {
+        return hasOriginalsByTableId[tableId]
+                || (!lacksOriginalsByTableId[tableId]
+                        && !SystemTables.isSystemTable(tableId)
+                        && lineage.get().originalKeyTableIds().contains(tableId));
     }
 
-    /**
-     * Returns the prefix of a stored row, or no bytes. During a deploy, a borrower can return a row of a table that this shard
-     * does not know. The result is then what would be its prefix, which the feed ignores if the table has none.
-     */
+    /** Returns the prefix of a stored row, or no bytes. */
     byte[] readOriginals(long partitionHash, int tableId, long firstKey, long secondKey) {
-        ByteReader value = lacksOriginalsByTableId[tableId] || SystemTables.isSystemTable(tableId)
-                ? null
-                : readValue(partitionHash, tableId, firstKey, secondKey);
+        ByteReader value = hasOriginals(tableId) ? readValue(partitionHash, tableId, firstKey, secondKey) : null;
         return value == null ? NO_ORIGINALS : value.readBytes(OriginalKeys.measurePrefix(value));
     }
 

@@ -2,6 +2,7 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
+import java.util.Objects;
 
 /**
  * Decides which request IDs a shard refuses as expired: those below its floor, and those with an expired timestamp.
@@ -34,6 +35,8 @@ final class RequestExpiry {
     private final ResultStore results;
     private final long clusterCreationTimeMs;
     private long retentionMs;
+    private RetentionHistory retentions;
+    private boolean hasRetentionChanges;
     private long floorMs;
     private long formerFloorMs = NO_FLOOR;
     private TimestampSet usedTimestamps = TimestampSet.EMPTY;
@@ -71,6 +74,9 @@ final class RequestExpiry {
         this.floorMs = floorMs;
         this.clusterCreationTimeMs = clusterCreationTimeMs;
         this.retentionMs = retentionMs;
+        retentions = Objects.requireNonNullElse(
+                MetadataRows.readRecord(rows, MetadataRows.RETENTION_KEY, RetentionHistory.class),
+                RetentionHistory.EMPTY);
         Stored stored = MetadataRows.readRecord(rows, MetadataRows.EXPIRY_KEY, Stored.class);
         if (stored != null) {
             usedTimestamps = stored.usedTimestamps();
@@ -96,6 +102,20 @@ final class RequestExpiry {
     /** A longer retention lowers no floor, since the results below it are deleted. */
     void setRetentionMs(long newRetentionMs) {
         retentionMs = newRetentionMs;
+    }
+
+    RetentionHistory getRetentions() {
+        return retentions;
+    }
+
+    void inheritRetentions(RetentionHistory other) {
+        setRetentions(
+                retentions.withRetention(retentionMs, time.getTimeMs()).addEarlierHistory(other, time.getTimeMs()));
+    }
+
+    private void setRetentions(RetentionHistory newRetentions) {
+        hasRetentionChanges |= !newRetentions.equals(retentions);
+        retentions = newRetentions;
     }
 
     long getFloorMs() {
@@ -156,6 +176,9 @@ final class RequestExpiry {
 
     /** Must follow each reading of the quorum's time. */
     void advanceFloor(long monotonicMs) {
+        if (retentions.retentionMs() != retentionMs) {
+            setRetentions(retentions.withRetention(retentionMs, time.getQuorumTimeMs()));
+        }
         long targetMs = time.getQuorumTimeMs() - retentionMs;
         if (time.isWrongFloor(floorMs)) {
             expiredTimestamps = listExpiredTimestamps();
@@ -223,16 +246,20 @@ final class RequestExpiry {
     }
 
     /**
-     * Expires timestampMs for good if it has expired, or is older than the retention. Returns whether it did. Another shard
-     * must have expired it, which confirms this shard's clocks although its floor lags.
+     * Expires timestampMs for good if it has expired, or is older than a retention that has applied to it. Returns whether it
+     * did. Another shard must have expired it, which confirms this shard's clocks although its floor lags.
      */
     boolean tryConfirmExpiry(long timestampMs) {
         if (isExpired(timestampMs)) {
             recordRefusal(timestampMs);
-        } else if (timestampMs < time.getQuorumTimeMs() - retentionMs) {
+        } else if (isOlderThanRetention(timestampMs)) {
             addExpiredTimestamps(addTimestamp(TimestampSet.EMPTY, timestampMs, timestampMs + 1));
         }
         return isExpired(timestampMs);
+    }
+
+    private boolean isOlderThanRetention(long timestampMs) {
+        return timestampMs < time.getQuorumTimeMs() - retentions.findShortestRetentionMs(timestampMs, retentionMs);
     }
 
     /** Keeps an expired timestamp expired for good. */
@@ -248,10 +275,14 @@ final class RequestExpiry {
     }
 
     boolean hasChanges() {
-        return hasChanges && !needsEstimate;
+        return (hasChanges || hasRetentionChanges) && !needsEstimate;
     }
 
     void writeChanges(EffectWriter effects) {
+        if (hasRetentionChanges) {
+            hasRetentionChanges = false;
+            MetadataRows.writeRecord(effects, MetadataRows.RETENTION_KEY, RetentionHistory.class, retentions);
+        }
         if (hasChanges()) {
             hasChanges = false;
             Stored stored = new Stored(usedTimestamps, expiredTimestamps, formerFloorMs);

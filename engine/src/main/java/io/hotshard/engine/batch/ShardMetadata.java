@@ -63,6 +63,15 @@ public final class ShardMetadata {
         expiry.setRetentionMs(retentionMs);
     }
 
+    public RetentionHistory getRetentions() {
+        return expiry.getRetentions();
+    }
+
+    /** Adds the retentions of the shard from which a range arrives. */
+    public void inheritRetentions(RetentionHistory retentions) {
+        expiry.inheritRetentions(retentions);
+    }
+
     /** Returns the expiry floor in rows, or Long.MIN_VALUE before the first batch. */
     public static long readExpiryFloorMs(RowStore rows, ByteWriter scratch) {
         scratch.clear();

@@ -135,6 +135,7 @@ final class MoveDestination {
         Incoming move = findIncoming(link, activate.moveId());
         if (move != null) {
             context.metadata().inheritRange(move.range(), activate.bounds(), activate.lastId(), activate.idOriginMs());
+            context.metadata().inheritRetentions(activate.retentions());
             context.metadata().raiseCatalogVersion(activate.catalogVersion());
             context.ownership().addPartner(link.getShardId());
             context.ownership().storeClaim(new Claim(move.range().withShardId(links.getLocalShardId()), move.moveId()));

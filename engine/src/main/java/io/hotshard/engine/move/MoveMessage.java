@@ -6,6 +6,7 @@ import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.RetentionHistory;
 import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.protocol.ShardRange;
@@ -34,7 +35,13 @@ public sealed interface MoveMessage extends LinkMessage {
     record Progress(long moveId, long nextSequence) implements MoveMessage {}
 
     /** Source to destination: the range is yours; let nothing go backwards for it. */
-    record Activate(long moveId, TimeBounds bounds, long lastId, long idOriginMs, long catalogVersion)
+    record Activate(
+            long moveId,
+            TimeBounds bounds,
+            long lastId,
+            long idOriginMs,
+            long catalogVersion,
+            RetentionHistory retentions)
             implements MoveMessage {}
 
     /** Destination to source: the range is served. */

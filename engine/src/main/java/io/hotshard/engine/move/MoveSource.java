@@ -118,7 +118,8 @@ final class MoveSource {
                             metadata.getTimeBounds(handoff.range()),
                             metadata.allocateLoggedId(),
                             metadata.getIdOriginMs(),
-                            metadata.getCatalogVersion()));
+                            metadata.getCatalogVersion(),
+                            metadata.getRetentions()));
         }
     }
 

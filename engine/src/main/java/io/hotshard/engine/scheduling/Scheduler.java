@@ -12,6 +12,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.ScheduledCallHeader;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.call.DueCall;
@@ -34,10 +35,6 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps scheduled calls as rows in time order, and hands them to the executor when they are due. A call's effects
  * commit with the deletion of its row, so it takes effect exactly once. A call that fails keeps its row, and is retried.
- *
- * <pre>
- * scheduled call = partitionHash:8 functionId:4 arguments
- * </pre>
  */
 public final class Scheduler implements ScheduledCallEncoder {
     private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
@@ -87,12 +84,11 @@ public final class Scheduler implements ScheduledCallEncoder {
     public <A extends Record> ScheduledCall encodeCall(
             long timeMs,
             long id,
-            long partitionHash,
+            ScheduledCallHeader header,
             TransactionFunction<A, ?> function,
             A arguments,
             ByteWriter output) {
-        output.writeLong(partitionHash);
-        output.writeInt(function.getId());
+        header.encodeHeader(output);
         int argumentOffset = output.getLength();
         function.getArgumentCodec().encode(arguments, output);
         if (output.getLength() - argumentOffset > Limits.MAX_ARGUMENT_BYTES) {
@@ -269,8 +265,8 @@ public final class Scheduler implements ScheduledCallEncoder {
     }
 
     private static void decodeCall(DueCall call, Catalog catalog, ByteReader row) {
-        long homeHash = row.readLong();
-        int functionId = row.readInt();
+        ScheduledCallHeader header = ScheduledCallHeader.decodeHeader(row);
+        int functionId = header.functionId();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {
             throw new MalformedDataException("the application has no function with functionId=" + functionId);
@@ -279,6 +275,6 @@ public final class Scheduler implements ScheduledCallEncoder {
         int argumentBytes = row.getRemainingBytes();
         call.bindArguments(catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
         // The row belongs to the partition that scheduled it, whatever a later version selects.
-        call.partitionHash = homeHash;
+        call.partitionHash = header.homeHash();
     }
 }

@@ -8,7 +8,9 @@ import io.hotshard.api.SystemFunctions.DeletionResult;
 import io.hotshard.api.SystemFunctions.DeletionStep;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.KeyDigest;
 import io.hotshard.api.schema.Schema;
+import io.hotshard.engine.batch.ScheduledCallHeader;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.storage.rows.RowStore;
@@ -28,6 +30,7 @@ final class PartitionDeleter {
     private final Catalog catalog;
     private final DeletionStep step;
     private final long partitionHash;
+    private final byte @Nullable [] idDigest;
     private final ByteReader valueReader = new ByteReader();
     private @Nullable ScheduledCall nextCall;
     private int visitedCallCount;
@@ -40,6 +43,7 @@ final class PartitionDeleter {
         this.catalog = catalog;
         this.step = step;
         this.partitionHash = SystemFunctions.HOME_KIND.hashPartition(step.homeId());
+        this.idDigest = step.idText() == null ? null : KeyDigest.computeWholeDigest(step.idText());
     }
 
     /** The scheduled calls go first, because they could write rows again, or fail forever without them. */
@@ -86,14 +90,19 @@ final class PartitionDeleter {
                 (_, _, timeMs, callId, value, length) -> {
                     if (visitedCallCount++ == MAX_STEP_ROWS || byteCount >= MAX_STEP_BYTES) {
                         nextCall = new ScheduledCall(timeMs, callId);
-                    } else if (SystemTables.readHomeHash(value, 0) == partitionHash) {
+                    } else if (isOwnCall(ScheduledCallHeader.decodeHeader(valueReader.wrap(value, 0, length)))) {
                         calls.add(new ScheduledCall(timeMs, callId));
                     }
                     byteCount += length;
                     return nextCall == null;
                 });
-        calls.forEach(transaction::cancel);
+        calls.forEach(call -> transaction.deleteScheduledCall(call, _ -> true));
         return calls.size();
+    }
+
+    private boolean isOwnCall(ScheduledCallHeader header) {
+        return header.hasHome(partitionHash, idDigest)
+                && ScheduledCallHomes.hasHomeKind(catalog, header, step.partitionKind());
     }
 
     private void deleteTableRows(Table<?> table) {

@@ -3,6 +3,7 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.ScheduledCallHeader;
 
 /** What a transaction needs of the scheduler. */
 public interface ScheduledCallEncoder {
@@ -10,7 +11,7 @@ public interface ScheduledCallEncoder {
     <A extends Record> ScheduledCall encodeCall(
             long timeMs,
             long id,
-            long partitionHash,
+            ScheduledCallHeader header,
             TransactionFunction<A, ?> function,
             A arguments,
             ByteWriter output);

@@ -14,6 +14,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.EncodedKey;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.RowCodec;
+import io.hotshard.engine.batch.ScheduledCallHeader;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.call.FunctionCall;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -358,15 +360,16 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         if (function.isBulk()) {
             throw new IllegalArgumentException("bulk function " + function + " cannot be scheduled");
         }
-        if (function.hashHomePartition(arguments) != caller.partitionHash) {
+        ScheduledCallHeader header = ScheduledCallHomes.createHeader(caller, function, arguments);
+        if (header == null) {
             throw new IllegalArgumentException("scheduled function " + function + " has another home partition");
         }
         int offset = values.getLength();
         long id = caller.starvation == null
                 ? metadata.allocateScheduledCallId()
                 : caller.starvation.scheduledCallIds.getId(scheduledCallCount++, metadata::allocateScheduledCallId);
-        ScheduledCall scheduled = scheduler.encodeCall(
-                Math.max(timeMs, predictedTimeMs), id, caller.partitionHash, function, arguments, values);
+        ScheduledCall scheduled =
+                scheduler.encodeCall(Math.max(timeMs, predictedTimeMs), id, header, function, arguments, values);
         offset = prepareWrite(offset);
         accessSet.setEffect(accessScheduledCall(scheduled), RowAccess.PUT, offset);
         return scheduled;
@@ -374,11 +377,15 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public void cancel(ScheduledCall scheduled) {
-        requireWritingCall();
+        FunctionCall caller = requireWritingCall();
+        deleteScheduledCall(scheduled, header -> ScheduledCallHomes.isInHomeOf(caller, header));
+    }
+
+    void deleteScheduledCall(ScheduledCall scheduled, Predicate<ScheduledCallHeader> condition) {
         int offset = prepareWrite(values.getLength());
         RowAccess access = accessScheduledCall(scheduled);
         ByteReader value = readValue(access);
-        if (value != null && SystemTables.readHomeHash(value.getArray(), value.getPosition()) == homeHash) {
+        if (value != null && condition.test(ScheduledCallHeader.decodeHeader(value))) {
             accessSet.setEffect(access, RowAccess.DELETE, offset);
         }
     }

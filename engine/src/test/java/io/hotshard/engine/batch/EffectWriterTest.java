@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.management.ThreadMXBean;
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
@@ -24,7 +25,7 @@ final class EffectWriterTest {
     @AutoClose
     private final OffHeapRowStore rows = new OffHeapRowStore();
 
-    private final EffectWriter effects = new EffectWriter(rows, null, _ -> {});
+    private final EffectWriter effects = new EffectWriter(rows, null, _ -> {}, () -> SchemaLineage.EMPTY);
 
     @Test
     void batchReproducesChangesAndUndoLogRevertsThem() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,7 @@ final class IdEpochTest {
     }
 
     private void startTerm(long timeMs) {
-        ids.writeChanges(new EffectWriter(rows, null, _ -> {}));
+        ids.writeChanges(new EffectWriter(rows, null, _ -> {}, () -> SchemaLineage.EMPTY));
         ids = openCounter(ids.getLastId());
         ids.skipIds(timeMs);
         ids.adjustOrigin(timeMs, 0);

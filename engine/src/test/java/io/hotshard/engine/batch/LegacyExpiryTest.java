@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.OffHeapRowStore;
@@ -30,7 +31,7 @@ final class LegacyExpiryTest {
     @AutoClose
     private OffHeapRowStore rows = new OffHeapRowStore();
 
-    private EffectWriter effects = new EffectWriter(rows, null, _ -> {});
+    private EffectWriter effects = new EffectWriter(rows, null, _ -> {}, () -> SchemaLineage.EMPTY);
     private ShardMetadata metadata;
     private long retentionMs = RETENTION_MS;
     private long elapsedMs;
@@ -245,7 +246,7 @@ final class LegacyExpiryTest {
         TimeBounds bounds = isBackup ? ShardMetadata.readTimeBounds(rows) : metadata.getTimeBounds(range);
         rows.close();
         rows = new OffHeapRowStore();
-        effects = new EffectWriter(rows, null, _ -> {});
+        effects = new EffectWriter(rows, null, _ -> {}, () -> SchemaLineage.EMPTY);
         startTerm();
         if (isBackup) {
             metadata.inheritBackup(range, counters, bounds, counters.lastId());

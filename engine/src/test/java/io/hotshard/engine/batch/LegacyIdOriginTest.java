@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ final class LegacyIdOriginTest {
     void continuesFromTheStoredOrigin() {
         ByteWriter value = new ByteWriter();
         value.writeLong(ORIGIN_MS);
-        new EffectWriter(rows, null, _ -> {}).putSystemRow(SystemTables.METADATA, MetadataRows.ID_ORIGIN_KEY, 0, value);
+        new EffectWriter(rows, null, _ -> {}, () -> SchemaLineage.EMPTY)
+                .putSystemRow(SystemTables.METADATA, MetadataRows.ID_ORIGIN_KEY, 0, value);
 
         IdCounter ids = new IdCounter(rows, ShardMetadata.readCounters(rows, CREATION_TIME_MS));
         ids.skipIds(CREATION_TIME_MS);

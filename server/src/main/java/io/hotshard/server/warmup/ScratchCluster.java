@@ -104,7 +104,7 @@ final class ScratchCluster implements AutoCloseable {
             throws IOException {
         this.directory = directory;
         List<Long> schemaDigests = layout.hasSecondSchema() ? List.of(0L, 1L) : List.of(0L);
-        SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), schemaDigests);
+        SchemaLineage lineage = new SchemaLineage(0, catalog.getVersion(), schemaDigests, List.of());
         this.catalog = catalog.withRelease("warm-up", lineage, List.of(catalog.getSchema()), LegacyResults.NONE);
         this.layout = layout;
         this.loopCount = loopCount;
