@@ -259,9 +259,9 @@ final class ArbiterScenarioTest {
         List<BackupMessage> archiveReplies = new ArrayList<>();
 
         List<ChangeMessage> feedReplies = ChangeFeedScenarioTest.sendRequest(
-                arbiter, new ChangeMessage.Read(0, new BitSet(), List.of(cursor), 1024, 0, SourceCost.HOT_NODE));
+                arbiter, new ChangeMessage.Read(0, new BitSet(), List.of(cursor), 1024, 0, SourceCost.UNLIMITED));
         for (BackupMessage request : List.of(
-                new ReadArchive(0, HistoryPosition.NONE, 1024, SourceCost.HOT_NODE, 0),
+                new ReadArchive(0, HistoryPosition.NONE, 1024, SourceCost.UNLIMITED, 0),
                 new BackupMessage.OpenSession(1))) {
             arbiter.deliverInput(replica -> replica.receiveBackupRequest(request, archiveReplies::add));
         }

@@ -122,14 +122,36 @@ final class ChangeFeedScenarioTest {
     void hotNodeAndLeaderServeOnlyAsALastResort() {
         RangeCursor cursor = locatePresent(false);
         ReplicaHost leader = scenario.getLeader(HOME);
-        assertInstanceOf(ChangeMessage.Failure.class, readPage(leader, cursor, SourceCost.FOLLOWER));
+        assertInstanceOf(ChangeMessage.CostRefusal.class, readPage(leader, cursor, SourceCost.FOLLOWER));
         assertInstanceOf(ChangeMessage.Page.class, readPage(leader, cursor, SourceCost.LEADER));
 
         scenario.getHosts(HOME).forEach(host -> host.findReplica().watchNodeLoad(() -> 80_000));
-        assertInstanceOf(ChangeMessage.Failure.class, readPage(leader, cursor, SourceCost.LEADER));
+        assertInstanceOf(ChangeMessage.CostRefusal.class, readPage(leader, cursor, SourceCost.LEADER));
         SimulatedConsumer consumer = startConsumer();
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
         assertEquals(1, countChangesUntilIdle(consumer));
+    }
+
+    @Test
+    void readsFromTheLeastLoadedOfBusyNodes() {
+        List<ReplicaHost> hosts = scenario.getHosts(HOME);
+        hosts.forEach(host -> host.findReplica().watchNodeLoad(() -> host == hosts.getLast() ? 25_000 : 100_000));
+        SimulatedConsumer consumer = startConsumer();
+        consumer.restartProcess(false, false, KIB * KIB);
+        List<Long> initialPageCounts = listPageCounts(hosts);
+
+        for (int count = 0; count < 120; count++) {
+            scenario.sendCall(INCREMENT, HOME, counter);
+            scenario.cluster.runFor(100);
+            consumer.storePage();
+        }
+
+        assertEquals(initialPageCounts.subList(0, 2), listPageCounts(hosts).subList(0, 2));
+        assertTrue(listPageCounts(hosts).getLast() >= initialPageCounts.getLast() + 100);
+    }
+
+    private static List<Long> listPageCounts(List<ReplicaHost> hosts) {
+        return hosts.stream().map(host -> host.findStatus().feed().pageCount()).toList();
     }
 
     @Test
@@ -287,13 +309,13 @@ final class ChangeFeedScenarioTest {
         return RangeCursor.createUnlocated(range, needsSnapshot).withPosition(present.logIndex(), present.position());
     }
 
-    private static ChangeMessage createRead(RangeCursor cursor, SourceCost maxCost) {
+    private static ChangeMessage createRead(RangeCursor cursor, int maxCost) {
         BitSet tableIds = new BitSet();
         tableIds.set(0, Table.MAX_ID);
         return new ChangeMessage.Read(0, tableIds, List.of(cursor), KIB * KIB, 20, maxCost);
     }
 
-    private ChangeMessage readPage(ReplicaHost host, RangeCursor cursor, SourceCost maxCost) {
+    private ChangeMessage readPage(ReplicaHost host, RangeCursor cursor, int maxCost) {
         return awaitReply(sendRequest(host, createRead(cursor, maxCost)));
     }
 

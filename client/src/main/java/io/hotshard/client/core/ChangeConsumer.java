@@ -293,6 +293,8 @@ public final class ChangeConsumer {
                     addCursor(isOwned ? part.withPosition(present.logIndex(), present.position()) : part);
                 }
             }
+        } else if (reply instanceof ChangeMessage.CostRefusal refusal) {
+            shard.recordCostRefusal(refusal.cost());
         } else if (reply instanceof ChangeMessage.Failure refusal) {
             CallError error = refusal.error();
             ShardRange range = error.redirect();

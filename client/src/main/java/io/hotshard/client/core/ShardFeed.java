@@ -43,6 +43,7 @@ final class ShardFeed {
 
     private boolean hasAnswered;
     private boolean hasMore;
+    private boolean followsCostRefusal;
     private @Nullable NodeConnection requestNode;
     private int requestId;
     private int timeoutCount;
@@ -125,10 +126,13 @@ final class ShardFeed {
         if (cursors.isEmpty()) {
             return Long.MAX_VALUE;
         }
+        boolean isExhausted = rotation.isExhausted(getReplicaNodeIds().size());
+        if (followsCostRefusal && !isExhausted) {
+            return sendTimeNs;
+        }
         if (failureStartNs == Long.MAX_VALUE) {
             return sendTimeNs + Math.max(MIN_INTERVAL_NS, intervalNs);
         }
-        boolean isExhausted = rotation.isExhausted(getReplicaNodeIds().size());
         return sendTimeNs + (isExhausted ? Math.max(EXHAUSTED_INTERVAL_NS, intervalNs) : MIN_INTERVAL_NS);
     }
 
@@ -160,6 +164,7 @@ final class ShardFeed {
             }
         }
         connectDeadlineNs = Long.MAX_VALUE;
+        followsCostRefusal = false;
         sendTimeNs = nowNs;
         if (node == null) {
             recordFailure("the directory has no replica", nowNs);
@@ -170,12 +175,12 @@ final class ShardFeed {
             requestNode = node;
             requestId++;
             node.sendRequest(
-                    createRequest(subscription, maxBytes, nodeIds.size()).encodeFrame(shardId), nowNs);
+                    createRequest(subscription, maxBytes).encodeFrame(shardId), nowNs);
         }
         return nowNs + MIN_INTERVAL_NS;
     }
 
-    private ChangeMessage createRequest(Subscription subscription, int maxBytes, int replicaCount) {
+    private ChangeMessage createRequest(Subscription subscription, int maxBytes) {
         if (cursors.stream().anyMatch(RangeCursor::isUnlocated)
                 || (subscription.exitWhenIdle() && hasAnswered && presentIndex == RangeCursor.NO_INDEX)) {
             return new ChangeMessage.Locate(requestId);
@@ -187,7 +192,7 @@ final class ShardFeed {
                 cursors,
                 hasAnswered ? maxBytes : 1,
                 hasAnswered ? MAX_WAIT_MS : 0,
-                rotation.getMaxCost(replicaCount));
+                rotation.getMaxCost());
     }
 
     boolean isAwaitedReply(NodeConnection node, ChangeMessage reply) {
@@ -206,7 +211,7 @@ final class ShardFeed {
         if (!page.ranges().equals(cursors)) {
             rotation.recordProgress(page.cost(), nowNs);
         } else if (hasAnswered) {
-            rotation.selectNextReplica();
+            rotation.selectNextReplica(getReplicaNodeIds().size());
         }
         recordAnswer();
     }
@@ -224,15 +229,23 @@ final class ShardFeed {
         return nodeIds.containsAll(getReplicaNodeIds());
     }
 
+    /** The next replica is asked at once, so the search for the cheapest one adds little to the lag. */
+    void recordCostRefusal(int cost) {
+        requestNode = null;
+        followsCostRefusal = true;
+        rotation.recordRefusal(cost);
+        rotation.selectNextReplica(getReplicaNodeIds().size());
+    }
+
     void recordFailure(String reason, long nowNs) {
         requestNode = null;
         lastFailure = reason;
-        // A single refusal is usual, since the preferred replica can be a leader.
+        // A single refusal is usual, since a Locate can go to a follower.
         if (failureStartNs != Long.MAX_VALUE) {
             pool.refreshDirectory(nowNs);
         }
         failureStartNs = Math.min(failureStartNs, nowNs);
-        rotation.selectNextReplica();
+        rotation.selectNextReplica(getReplicaNodeIds().size());
     }
 
     private void recordAnswer() {

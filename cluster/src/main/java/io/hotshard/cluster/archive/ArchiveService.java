@@ -1,5 +1,6 @@
 package io.hotshard.cluster.archive;
 
+import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
 import io.hotshard.cluster.backup.BackupMessage.LogGap;
@@ -45,7 +46,7 @@ public final class ArchiveService {
         }
         RangeCursor cursor =
                 new RangeCursor(RangeMap.UNASSIGNED.findRange(0), request.afterIndex(), request.position(), null, null);
-        CallError error = source.findError(List.of(cursor), request.maxCost());
+        CallError error = source.findError(List.of(cursor));
         if (error != null) {
             onReply.accept(
                     switch (error.code()) {
@@ -53,6 +54,10 @@ public final class ArchiveService {
                         case HISTORY_LOST -> new LogGap(true);
                         default -> new Refusal(error.message());
                     });
+            return;
+        }
+        if (source.getCost() > request.maxCost()) {
+            onReply.accept(new CostRefusal(source.getCost()));
             return;
         }
         long readableIndex = source.getLog().getReadableIndex();

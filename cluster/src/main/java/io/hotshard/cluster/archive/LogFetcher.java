@@ -1,5 +1,7 @@
 package io.hotshard.cluster.archive;
 
+import io.hotshard.protocol.feed.CostLimit;
+import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
@@ -30,8 +32,8 @@ final class LogFetcher {
     private final ShardClient client;
     private final int shardId;
     private final int chunkBytes;
-    private int replicaIndex;
-    private SourceCost acceptedCost = SourceCost.FOLLOWER;
+    private final CostLimit costLimit = new CostLimit();
+    private int replicaIndex = CostLimit.PREFERRED_REPLICA_INDEX;
     private long readCount;
     private int expiryCount;
 
@@ -46,13 +48,15 @@ final class LogFetcher {
     BackupMessage fetchEntries(long afterIndex, HistoryPosition position, long archivedTimeMs)
             throws InterruptedIOException {
         if (++readCount % COST_RESET_INTERVAL == 0) {
-            acceptedCost = SourceCost.FOLLOWER;
+            costLimit.resetLimit(SourceCost.FOLLOWER);
         }
         List<Integer> nodeIds = client.getReplicaNodeIds(shardId);
         Map<Integer, String> failuresByNodeId = new TreeMap<>();
         Set<Integer> expiredNodeIds = new TreeSet<>();
         Set<Integer> unreachableNodeIds = new TreeSet<>();
-        for (SourceCost cost : EnumSet.range(acceptedCost, SourceCost.HOT_NODE)) {
+        for (boolean isLastRound = false; !isLastRound; costLimit.raiseLimit()) {
+            int maxCost = costLimit.getMaxCost();
+            isLastRound = maxCost == SourceCost.UNLIMITED;
             for (int attempt = 0; attempt < nodeIds.size(); attempt++, skipReplica()) {
                 int nodeId = nodeIds.get(Math.floorMod(replicaIndex, nodeIds.size()));
                 if (unreachableNodeIds.contains(nodeId) || expiredNodeIds.contains(nodeId)) {
@@ -60,13 +64,15 @@ final class LogFetcher {
                 }
                 try {
                     BackupMessage reply = environment.sendRequest(
-                            nodeId, shardId, new ReadArchive(afterIndex, position, chunkBytes, cost, archivedTimeMs));
+                            nodeId, shardId, new ReadArchive(afterIndex, position, chunkBytes, maxCost, archivedTimeMs));
                     if (reply instanceof LogGap gap && !gap.isHistoryLost()) {
                         expiredNodeIds.add(nodeId);
                     } else if (reply instanceof LogChunk || reply instanceof LogGap) {
-                        acceptedCost = cost;
+                        costLimit.recordProgress();
                         expiryCount = 0;
                         return reply;
+                    } else if (reply instanceof CostRefusal refusal) {
+                        costLimit.recordRefusal(refusal.cost());
                     } else {
                         failuresByNodeId.put(nodeId, reply.toString());
                     }
@@ -78,6 +84,7 @@ final class LogFetcher {
                 }
             }
         }
+        costLimit.resetLimit(SourceCost.FOLLOWER);
         boolean isExpired = !expiredNodeIds.isEmpty()
                 && (expiredNodeIds.size() == nodeIds.size() || ++expiryCount > MAX_UNCERTAIN_EXPIRY_COUNT);
         return isExpired
@@ -93,6 +100,6 @@ final class LogFetcher {
     /** Reports that the last replica answers, but lags behind its leader. */
     void replaceStalledReplica() {
         skipReplica();
-        acceptedCost = acceptedCost == SourceCost.FOLLOWER ? SourceCost.LEADER : SourceCost.HOT_NODE;
+        costLimit.resetLimit(SourceCost.UNLIMITED);
     }
 }

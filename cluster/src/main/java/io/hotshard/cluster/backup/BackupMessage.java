@@ -49,11 +49,14 @@ public sealed interface BackupMessage {
      * @param position that of the last batch through afterIndex
      * @param archivedTimeMs the time through which the shard is durably archived, for the replica's metrics, or 0
      */
-    record ReadArchive(long afterIndex, HistoryPosition position, int maxBytes, SourceCost maxCost, long archivedTimeMs)
+    record ReadArchive(long afterIndex, HistoryPosition position, int maxBytes, int maxCost, long archivedTimeMs)
             implements BackupMessage {}
 
     /** The replica has released the requested entries, or its history does not contain the position. */
     record LogGap(boolean isHistoryLost) implements BackupMessage {}
+
+    /** The replica could answer a {@link ReadArchive}, but its {@link SourceCost} exceeds maxCost. */
+    record CostRefusal(int cost) implements BackupMessage {}
 
     record CloseSession(long sessionId) implements BackupMessage {}
 
@@ -125,7 +128,8 @@ public sealed interface BackupMessage {
             PinRanges.class,
             ReadArchive.class,
             LogGap.class,
-            CompleteSource.class));
+            CompleteSource.class,
+            CostRefusal.class));
 
     default byte[] encodeMessage() {
         return Envelope.encodeValue(CODEC, this);

@@ -53,16 +53,14 @@ public final class ChangeSource {
         return log;
     }
 
-    SourceCost getCost() {
-        if (nodeCallsPerSecond.getAsLong() >= ControlOptions.DEFAULT_HOT_CALLS_PER_SECOND) {
-            return SourceCost.HOT_NODE;
-        }
-        return replica.getLeaderNodeId() == nodeId ? SourceCost.LEADER : SourceCost.FOLLOWER;
+    /** Returns this replica's {@link SourceCost}. */
+    public int getCost() {
+        return SourceCost.computeCost(nodeCallsPerSecond.getAsLong(), replica.getLeaderNodeId() == nodeId);
     }
 
     /** Returns why this replica cannot continue cursors now, or null. Its rows are then consistent. */
     @Nullable
-    public CallError findError(List<RangeCursor> cursors, SourceCost maxCost) {
+    public CallError findError(List<RangeCursor> cursors) {
         ReplicaStatus status = replica.getStatus();
         if (!status.verified() || status.leaderNodeId() == Frames.NO_NODE) {
             return createRefusal("has no leader, or has yet to catch up");
@@ -83,10 +81,7 @@ public final class ChangeSource {
                 .filter(cursor -> cursor.logIndex() != RangeCursor.NO_INDEX)
                 .min(Comparator.comparingLong(RangeCursor::logIndex))
                 .orElse(null);
-        if (earliest != null && !log.canReadAfter(earliest.logIndex())) {
-            return createExpiryError(earliest);
-        }
-        return getCost().compareTo(maxCost) > 0 ? createRefusal("has sourceCost=" + getCost()) : null;
+        return earliest != null && !log.canReadAfter(earliest.logIndex()) ? createExpiryError(earliest) : null;
     }
 
     /** Gives each cursor with a handoff the position before its activation batch, if this replica has applied that. */

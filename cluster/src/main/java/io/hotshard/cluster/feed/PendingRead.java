@@ -69,11 +69,15 @@ final class PendingRead {
             return deadlineNs;
         }
         CallError error = connection.isWritable()
-                ? source.findError(request.ranges(), request.maxCost())
+                ? source.findError(request.ranges())
                 : source.createRefusal("has unsent replies for this consumer");
-        if (error != null) {
+        int cost = source.getCost();
+        if (error != null || cost > request.maxCost()) {
             isAnswered = true;
-            connection.sendFrame(encodeFailure(error));
+            connection.sendFrame(
+                    error != null
+                            ? encodeFailure(error)
+                            : new ChangeMessage.CostRefusal(request.requestId(), cost).encodeFrame(source.shardId));
             return Long.MAX_VALUE;
         }
         if (stepTerm != source.replica.getTerm()) {
@@ -127,7 +131,7 @@ final class PendingRead {
     private void sendPage(List<RangeCursor> cursors, long afterIndex, long nowNs, MutableInteger readCount) {
         long entryCount = source.log.getReadableIndex() - afterIndex;
         long shardTimeMs = BatchCounters.readFrom(source.store.getRows()).timeMs();
-        SourceCost cost = source.getCost();
+        int cost = source.getCost();
         PageBuilder page = new PageBuilder(
                 source.shardId, request.tableIds(), ChangeSource.readWriterVersion(source.store.getRows()), cursors);
         Consumer<byte[]> onEncoded = frame -> {
@@ -147,7 +151,7 @@ final class PendingRead {
         });
     }
 
-    private byte[] encodePage(PageBuilder page, SourceCost cost, boolean hasUnreadEntries) {
+    private byte[] encodePage(PageBuilder page, int cost, boolean hasUnreadEntries) {
         ShardRange lostRange = page.getLostRange();
         if (lostRange != null) {
             return encodeFailure(source.createLossError(lostRange));

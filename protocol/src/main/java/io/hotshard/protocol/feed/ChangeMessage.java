@@ -19,7 +19,8 @@ public sealed interface ChangeMessage {
         PRESENT,
         READ,
         PAGE,
-        FAILURE
+        FAILURE,
+        COST_REFUSAL
     }
 
     int requestId();
@@ -33,7 +34,7 @@ public sealed interface ChangeMessage {
 
     /** Asks any replica for the {@link Page} that follows ranges. It waits up to maxWaitMs for an entry. */
     record Read(
-            int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, SourceCost maxCost)
+            int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, int maxCost)
             implements ChangeMessage {}
 
     /**
@@ -44,11 +45,14 @@ public sealed interface ChangeMessage {
      * @param changes the output of a {@link ChangeWriter}
      */
     @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
-    record Page(int requestId, List<RangeCursor> ranges, SourceCost cost, boolean hasMore, byte[] changes)
+    record Page(int requestId, List<RangeCursor> ranges, int cost, boolean hasMore, byte[] changes)
             implements ChangeMessage {}
 
     /** The redirect of CURSOR_EXPIRED and HISTORY_LOST is the range that has failed. */
     record Failure(int requestId, CallError error) implements ChangeMessage {}
+
+    /** The replica could answer, but its {@link SourceCost} exceeds the request's maxCost. */
+    record CostRefusal(int requestId, int cost) implements ChangeMessage {}
 
     default byte[] encodeFrame(int shardId) {
         ByteWriter writer = new ByteWriter();
@@ -65,16 +69,19 @@ public sealed interface ChangeMessage {
             RangeCursor.encodeList(read.ranges, writer);
             writer.writeVarLong(read.maxBytes);
             writer.writeVarLong(read.maxWaitMs);
-            writer.writeByte(read.maxCost.ordinal());
+            writer.writeVarLong(read.maxCost);
         } else if (this instanceof Page page) {
             writeHeader(writer, Kind.PAGE);
             RangeCursor.encodeList(page.ranges, writer);
-            writer.writeByte(page.cost.ordinal());
+            writer.writeVarLong(page.cost);
             writer.writeBoolean(page.hasMore);
             writer.writeSizedBytes(page.changes);
         } else if (this instanceof Failure failure) {
             writeHeader(writer, Kind.FAILURE);
             failure.error.encode(writer);
+        } else if (this instanceof CostRefusal refusal) {
+            writeHeader(writer, Kind.COST_REFUSAL);
+            writer.writeVarLong(refusal.cost);
         } else {
             writeHeader(writer, Kind.LOCATE);
         }
@@ -107,15 +114,16 @@ public sealed interface ChangeMessage {
                         RangeCursor.decodeList(reader),
                         reader.readVarInt(),
                         reader.readVarInt(),
-                        reader.readEnum(SourceCost.values()));
+                        reader.readVarInt());
             case PAGE ->
                 new Page(
                         requestId,
                         RangeCursor.decodeList(reader),
-                        reader.readEnum(SourceCost.values()),
+                        reader.readVarInt(),
                         reader.readBoolean(),
                         reader.readSizedBytes());
             case FAILURE -> new Failure(requestId, CallError.decode(reader));
+            case COST_REFUSAL -> new CostRefusal(requestId, reader.readVarInt());
         };
     }
 }
