@@ -26,6 +26,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Checking the code against what it relies on](design/conformance.md)
 - [Pacing when every node is busy](design/congested-nodes.md)
 - [Which process is a node](design/connection-identity.md)
+- [Which replica serves the feed and the archive](design/consumer-sources.md)
 - [The control plane](design/control-plane.md)
 - [The simulator's CPU model](design/cpu-model.md)
 - [A zone that loses packets or fails repeatedly](design/degraded-zones.md)

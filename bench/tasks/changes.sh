@@ -1,10 +1,14 @@
 #!/usr/bin/env bash
 # Runs `churn`, and prints the CPU time of the hot event's nodes from its third to its thirteenth second. The arguments go to
 # `hotshard bench`. If they have --changes, it also times one `changes` process that reads the whole run again.
+# HOT_SHARD_ID selects the shard of the hot event.
 # shellcheck source=bench/tasks/common.sh
 source "$(dirname "$0")/common.sh"
 tables=(events sections seatBlocks freeRunNodes orders holds fanSeatCounts wallets fanOrders)
 event_id=$((SRANDOM + 1))
+while [[ -n ${HOT_SHARD_ID:-} && $("$hotshard" locate "event:$event_id" --json | jq .shardId) != "$HOT_SHARD_ID" ]]; do
+  event_id=$((event_id + 1))
+done
 cursor=$("$hotshard" changes "${tables[@]}" --exit-when-idle | tail -n 1 | jq -r .cursor)
 
 # Prints the CPU time of each node, in units of 10 ms.

@@ -16,6 +16,7 @@ import io.hotshard.bench.workload.WorkloadFile;
 import io.hotshard.cli.Subcommand;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.net.Addresses;
+import io.hotshard.protocol.Slice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,7 +167,7 @@ public final class BenchCommand implements Subcommand {
         try (Coordinator coordinator = prepareGenerators(workload)) {
             Benchmark benchmark = createBenchmark(coordinator);
             if (!workload.changeFeedTables().isEmpty()) {
-                try (FeedProbe probe = new FeedProbe(generatorOptions.readClusterFile(), workload)) {
+                try (FeedProbe probe = new FeedProbe(generatorOptions.readClusterFile(), workload, Slice.ALL)) {
                     benchmark.addListener(probe);
                     Report report = benchmark.executeAllSteps(workloadOptions.createPlan(workload));
                     feedLag = probe.finishMeasurement();

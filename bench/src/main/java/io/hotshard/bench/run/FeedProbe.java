@@ -8,9 +8,12 @@ import io.hotshard.client.ChangeFeed;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.protocol.Slice;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -29,11 +32,13 @@ public final class FeedProbe implements RunListener, AutoCloseable {
     private final HotshardClient client;
     private final List<Table<?>> tables;
     private final long warmUpMs;
+    private final Slice slice;
     private volatile long drainDeadlineMs = Long.MAX_VALUE;
     private @Nullable ChangeFeed feed;
-    private CompletableFuture<Lag> lag = new CompletableFuture<>();
+    private CompletableFuture<NavigableMap<Long, Histogram>> lagsBySecond = new CompletableFuture<>();
 
-    public FeedProbe(ClusterFile cluster, Workload workload) {
+    public FeedProbe(ClusterFile cluster, Workload workload, Slice slice) {
+        this.slice = slice;
         this.client = HotshardClient.connect(cluster);
         this.tables = workload.listChangeFeedTables();
         this.warmUpMs = TimeUnit.SECONDS.toMillis(workload.warmUpSeconds());
@@ -41,20 +46,39 @@ public final class FeedProbe implements RunListener, AutoCloseable {
 
     @Override
     public void handleReady() {
-        feed = client.openChangeFeed(tables, ChangeFeedOptions.DEFAULT);
+        feed = client.openChangeFeed(tables, ChangeFeedOptions.DEFAULT.withSlice(slice.index(), slice.count()));
     }
 
     @Override
     public void handleStart(RunClock clock) {
-        lag = CompletableFuture.supplyAsync(
-                () -> measureLag(Objects.requireNonNull(feed), clock.startWallMs() + warmUpMs),
+        startReading(clock.startWallMs() + warmUpMs);
+    }
+
+    /** Follows {@link #handleReady}. It ignores the commits before minTimeMs. */
+    public void startReading(long minTimeMs) {
+        lagsBySecond = CompletableFuture.supplyAsync(
+                () -> measureLags(Objects.requireNonNull(feed), minTimeMs),
                 Thread.ofPlatform().name("feed-probe").daemon()::start);
     }
 
-    /** Waits until the feed has no further change, or for MAX_DRAIN_TIME. */
     public Lag finishMeasurement() {
+        return finishMeasurement(0);
+    }
+
+    /** Waits until the feed has no further change, or for MAX_DRAIN_TIME. It ignores the seconds before that of minTimeMs. */
+    public Lag finishMeasurement(long minTimeMs) {
         drainDeadlineMs = System.currentTimeMillis() + MAX_DRAIN_TIME.toMillis();
-        return lag.join();
+        Histogram lagsMs = new Histogram(SIGNIFICANT_DIGITS);
+        lagsBySecond
+                .join()
+                .tailMap(TimeUnit.MILLISECONDS.toSeconds(minTimeMs))
+                .values()
+                .forEach(lagsMs::add);
+        return new Lag(
+                lagsMs.getTotalCount(),
+                lagsMs.getValueAtPercentile(50),
+                lagsMs.getValueAtPercentile(99),
+                lagsMs.getMaxValue());
     }
 
     @Override
@@ -62,20 +86,21 @@ public final class FeedProbe implements RunListener, AutoCloseable {
         client.close();
     }
 
-    private Lag measureLag(ChangeFeed openFeed, long startTimeMs) {
-        Histogram lagsMs = new Histogram(SIGNIFICANT_DIGITS);
+    /** Returns the lags by the second of their commits. */
+    private NavigableMap<Long, Histogram> measureLags(ChangeFeed openFeed, long minTimeMs) {
+        NavigableMap<Long, Histogram> histograms = new TreeMap<>();
         List<Change> changes;
         do {
             changes = openFeed.readPage(PAGE_TIMEOUT).changes();
             long nowMs = System.currentTimeMillis();
             changes.stream()
-                    .filter(change -> change.timeMs() >= startTimeMs)
-                    .forEach(change -> lagsMs.recordValue(Math.max(0, nowMs - change.timeMs())));
+                    .filter(change -> change.timeMs() >= minTimeMs)
+                    .forEach(change -> histograms
+                            .computeIfAbsent(
+                                    TimeUnit.MILLISECONDS.toSeconds(change.timeMs()),
+                                    _ -> new Histogram(SIGNIFICANT_DIGITS))
+                            .recordValue(Math.max(0, nowMs - change.timeMs())));
         } while (changes.isEmpty() ? drainDeadlineMs == Long.MAX_VALUE : System.currentTimeMillis() < drainDeadlineMs);
-        return new Lag(
-                lagsMs.getTotalCount(),
-                lagsMs.getValueAtPercentile(50),
-                lagsMs.getValueAtPercentile(99),
-                lagsMs.getMaxValue());
+        return histograms;
     }
 }

@@ -9,4 +9,5 @@ import java.util.Map;
  * @param usage the means of its samples, but the extremes of memory and disk
  * @param latenciesMs a generator's own percentiles by name; empty on a server
  */
-record HostFigures(boolean rejoined, UsageSampler.Usage usage, Map<String, Double> latenciesMs) {}
+record HostFigures(
+        boolean rejoined, UsageSampler.Usage usage, Map<String, Double> latenciesMs, HostConsumers.Outcome consumers) {}

@@ -1,6 +1,7 @@
 package io.hotshard.bench.scenario;
 
 import io.hotshard.bench.workload.Json;
+import io.hotshard.protocol.Slice;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.NodeDirectory;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The child process of a host: its node, its generator, or the coordinator's archive worker. It ends with the host's own process. */
+/** The child process of a host: its node, its generator, or its archive worker. It ends with the host's own process. */
 final class HostProcess implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -95,13 +96,14 @@ final class HostProcess implements AutoCloseable {
         return Json.MAPPER.readerForMapOf(Double.class).readValue(outputFile.toFile());
     }
 
-    void startArchiveWorker(Path archiveDirectory) throws IOException {
+    void startArchiveWorker(Path archiveDirectory, Slice slice) throws IOException {
         startCommand(
                 "archive.log",
                 "archive",
                 "run",
                 "--cluster=" + context.clusterDirectory().resolve(ClusterInitializer.CLUSTER_FILE_NAME),
-                "--archive=" + archiveDirectory);
+                "--archive=" + archiveDirectory,
+                "--slice=" + slice.index() + "/" + slice.count());
     }
 
     Duration getCpuTime() {

@@ -95,13 +95,17 @@ final class RunCoordinator {
             throws IOException, InterruptedException {
         long endMs = result.startWallMs + plan.workload().getDurationSeconds() * 1_000L;
         barriers.publishFact(Barrier.createTrafficEnd(run), new Barrier.Period(result.startWallMs, endMs));
-        barriers.awaitHosts(Barrier.createFigures(run))
-                .forEach((index, figures) -> machines.add(new ScenarioReport.Machine(
-                        context.getHostName(index),
-                        layout.getRole(index),
-                        figures.rejoined(),
-                        figures.usage(),
-                        context.isServer(index) ? summarizeLedShards(index, status, result) : figures.latenciesMs())));
+        Map<Integer, HostFigures> figuresByHost = barriers.awaitHosts(Barrier.createFigures(run));
+        for (HostFigures figures : figuresByHost.values()) {
+            figures.consumers().figures().forEach((figure, value) -> consumerFigures.merge(figure, value, Math::max));
+            problems.addAll(figures.consumers().problems());
+        }
+        figuresByHost.forEach((index, figures) -> machines.add(new ScenarioReport.Machine(
+                context.getHostName(index),
+                layout.getRole(index),
+                figures.rejoined(),
+                figures.usage(),
+                context.isServer(index) ? summarizeLedShards(index, status, result) : figures.latenciesMs())));
     }
 
     /** Returns once the hosts have also restarted their nodes, if the workload requires that. */
@@ -215,16 +219,12 @@ final class RunCoordinator {
         }
         RunSupervisor supervisor = new RunSupervisor(context, barriers, run, layout);
         try (Coordinator generators = new Coordinator(
-                        Addresses.parseAddress(context.getGeneratorAddress()),
-                        generatorCount,
-                        context.cluster().token(),
-                        context.log());
-                ScenarioFeed feed = new ScenarioFeed(context.cluster(), plan.workload(), problems);
-                ScenarioArchive archive = new ScenarioArchive(context, plan, problems)) {
+                Addresses.parseAddress(context.getGeneratorAddress()),
+                generatorCount,
+                context.cluster().token(),
+                context.log())) {
             Benchmark benchmark = new Benchmark(context.cluster(), null, generators, 0, context.log());
             benchmark.addListener(supervisor);
-            benchmark.addListener(archive);
-            benchmark.addListener(feed);
             FinishedRun finishedRun;
             try {
                 finishedRun = new FinishedRun(output, run.name(), plan, benchmark.runWorkload(plan), status);
@@ -235,8 +235,6 @@ final class RunCoordinator {
             context.logEvent("Collected the results of run=" + run.name());
             Report report = finishedRun.saveReport(List.of("the audit has not finished"), Report.AuditCounts.NONE);
             context.log().print(SalesTable.formatSales(report.hotEvents(), report.walletShards()));
-            consumerFigures.putAll(archive.finishMeasurement());
-            consumerFigures.putAll(feed.finishMeasurement());
             if (plan.workload().distributedAudit()) {
                 finishedRun.saveSummary(buildSummary(finishedRun.result));
                 finishedRun.executeAudit(() -> benchmark.auditOnGenerators(finishedRun.result));

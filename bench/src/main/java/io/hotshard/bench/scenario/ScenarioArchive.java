@@ -1,113 +1,95 @@
 package io.hotshard.bench.scenario;
 
-import io.hotshard.bench.generator.RunClock;
-import io.hotshard.bench.measurement.Window;
-import io.hotshard.bench.run.RunListener;
-import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.cluster.archive.Archive;
+import io.hotshard.protocol.Slice;
 import io.hotshard.server.backup.DirectoryObjectStore;
-import io.hotshard.server.backup.ParallelTaskRunner;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.SynchronizedHistogram;
 import org.jspecify.annotations.Nullable;
 
-/** A run's archive worker on the coordinator, if its workload has one. A failure is a problem of the run, and does not stop it. */
-final class ScenarioArchive implements RunListener, AutoCloseable {
-    private static final Duration BASE_TIMEOUT = Duration.ofMinutes(2);
+/** The worker of one slice of a run's archive, which writes into this host's data directory. */
+final class ScenarioArchive implements AutoCloseable {
+    /** Shorter than the time after which the coordinator counts a host as lost. */
+    private static final Duration BASE_TIMEOUT = Duration.ofSeconds(40);
+
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
     private final ScenarioContext context;
-    private final RunPlan plan;
+    private final Slice slice;
     private final List<String> problems;
     private final Path directory;
-    private final CompletableFuture<Long> firstLagMs = new CompletableFuture<>();
-    private final Histogram lagsMs = new SynchronizedHistogram(3);
+    private final HostProcess worker;
+    private final CompletableFuture<Void> firstSample = new CompletableFuture<>();
+    private final NavigableMap<Long, Long> lagsMsByTimeMs = new ConcurrentSkipListMap<>();
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
-    private @Nullable HostProcess worker;
-    private volatile @Nullable RunClock clock;
     private volatile @Nullable IOException lastError;
 
-    ScenarioArchive(ScenarioContext context, RunPlan plan, List<String> problems) {
+    /** problems must be thread-safe. */
+    ScenarioArchive(ScenarioContext context, int hostIndex, Slice slice, List<String> problems) {
         this.context = context;
-        this.plan = plan;
+        this.slice = slice;
         this.problems = problems;
-        directory = context.dataDirectory().resolve("archive-" + plan.hotEventId());
+        directory = context.dataDirectory().resolve("archive-" + UUID.randomUUID());
+        worker = new HostProcess(context, hostIndex);
     }
 
-    /** Returns once every shard has a base, so that the run does not compete with their copies. */
-    @Override
-    public void handleReady() {
-        if (!plan.workload().archived()) {
-            return;
-        }
+    /** Returns once every shard of the slice has a base. */
+    void startWorker() {
         try {
-            Files.createDirectories(context.dataDirectory());
-            worker = new HostProcess(context, context.getHostCount());
-            worker.startArchiveWorker(directory);
+            worker.startArchiveWorker(directory, slice);
             var _ = executor.scheduleWithFixedDelay(
                     this::sampleLag, 0, SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-            firstLagMs.orTimeout(BASE_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+            firstSample.orTimeout(BASE_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
         } catch (IOException | CompletionException exception) {
-            problems.add("the archive did not start: " + exception + "; lastError=" + lastError + "; see archive.log");
-            stopWorker();
+            stopWorker("did not start: " + exception + "; lastError=" + lastError + "; see archive.log");
         }
     }
 
-    @Override
-    public void handleStart(RunClock runClock) {
-        clock = runClock;
-    }
-
-    /** Keeps the space that the reports need. */
-    @Override
-    public void handleWindow(Window window) {
-        int minFreeMib = context.scenario().limits().minFreeDiskMib();
-        if (worker != null && directory.toFile().getUsableSpace() >> 20 < minFreeMib) {
-            problems.add("the archive was stopped at second=" + window.second() + ", with less than minFreeDiskMib="
-                    + minFreeMib);
-            stopWorker();
-        }
-    }
-
-    Map<Figure, Double> finishMeasurement() {
-        close();
-        return lagsMs.getTotalCount() == 0
-                ? Map.of()
-                : Map.of(Figure.ARCHIVE_LAG_P99_MS, (double) lagsMs.getValueAtPercentile(99));
+    /** Returns nothing if no sample is within period. */
+    OptionalLong computeLagP99Ms(Barrier.Period period) {
+        Histogram lagsMs = new Histogram(3);
+        lagsMsByTimeMs.subMap(period.startMs(), period.endMs()).values().forEach(lagsMs::recordValue);
+        return lagsMs.getTotalCount() == 0 ? OptionalLong.empty() : OptionalLong.of(lagsMs.getValueAtPercentile(99));
     }
 
     @Override
     public void close() {
         executor.close();
-        stopWorker();
+        worker.close();
     }
 
-    private void stopWorker() {
-        if (worker != null) {
-            worker.close();
-            worker = null;
-        }
+    private void stopWorker(String problem) {
+        problems.add("sliceIndex=" + slice.index() + " of the archive " + problem);
+        executor.shutdown();
+        worker.close();
     }
 
     private void sampleLag() {
         try {
-            Long lagMs = Archive.openArchive(new DirectoryObjectStore(directory))
-                    .readStatus(new ParallelTaskRunner(), System::currentTimeMillis)
-                    .lagMs();
-            RunClock runClock = clock;
-            if (lagMs != null && !firstLagMs.complete(lagMs) && runClock != null && runClock.getNowUs() >= 0) {
-                lagsMs.recordValue(Math.max(0, lagMs));
+            Long endMs =
+                    Archive.openArchive(new DirectoryObjectStore(directory)).readSliceEndMs(slice.index());
+            long nowMs = System.currentTimeMillis();
+            if (endMs != null) {
+                lagsMsByTimeMs.put(nowMs, Math.max(0, nowMs - endMs));
+                firstSample.complete(null);
+            }
+            // Keeps the space that the reports need.
+            int minFreeMib = context.scenario().limits().minFreeDiskMib();
+            if (directory.toFile().getUsableSpace() >> 20 < minFreeMib) {
+                stopWorker("was stopped with less than minFreeDiskMib=" + minFreeMib);
+                firstSample.complete(null);
             }
         } catch (IOException exception) {
             // The worker may not have created the archive yet.

@@ -49,20 +49,35 @@ public final class ScenarioHost {
         for (int runIndex = position.runIndex(); runIndex < runs.size(); runIndex++) {
             Scenario.Run run = runs.get(runIndex);
             boolean hasRejoined = runIndex == position.runIndex() && position.trafficStarted();
-            Map<String, Double> latenciesMs = Map.of();
-            if (!hasRejoined) {
-                Layout layout = prepareRun(run);
-                if (!context.isServer(hostIndex)) {
-                    latenciesMs = process.runGenerator(run);
-                } else if (applyOwnFault(run, layout) == ScheduledFault.Action.DESTROY) {
-                    return;
-                }
+            HostFigures figures = measureRun(run, hasRejoined);
+            if (figures == null) {
+                return;
             }
-            UsageSampler.Usage usage = sampler.summarizePeriod(barriers.awaitFact(Barrier.createTrafficEnd(run)));
-            barriers.passBarrier(Barrier.createFigures(run), new HostFigures(hasRejoined, usage, latenciesMs));
+            barriers.passBarrier(Barrier.createFigures(run), figures);
             runReference(run, Reference.Order.AFTER);
         }
         barriers.awaitFact(Barrier.EXIT);
+    }
+
+    /** Returns null if a fault has destroyed this host. */
+    private @Nullable HostFigures measureRun(Scenario.Run run, boolean hasRejoined)
+            throws IOException, InterruptedException {
+        try (HostConsumers consumers = new HostConsumers(context, run)) {
+            Map<String, Double> latenciesMs = Map.of();
+            if (!hasRejoined) {
+                Layout layout = prepareRun(run);
+                consumers.startConsumers(layout, hostIndex);
+                barriers.awaitFact(Barrier.createTrafficStart(run));
+                if (!context.isServer(hostIndex)) {
+                    latenciesMs = process.runGenerator(run);
+                } else if (applyOwnFault(run, layout) == ScheduledFault.Action.DESTROY) {
+                    return null;
+                }
+            }
+            Barrier.Period traffic = barriers.awaitFact(Barrier.createTrafficEnd(run));
+            return new HostFigures(
+                    hasRejoined, sampler.summarizePeriod(traffic), latenciesMs, consumers.finishMeasurement(traffic));
+        }
     }
 
     private Layout prepareRun(Scenario.Run run) throws IOException, InterruptedException {
@@ -74,7 +89,6 @@ public final class ScenarioHost {
         Layout layout = barriers.awaitFact(Barrier.createLayout(run));
         context.logEvent("Starting run=" + run.name() + " as " + layout.getRole(hostIndex));
         runReference(run, Reference.Order.BEFORE);
-        barriers.awaitFact(Barrier.createTrafficStart(run));
         return layout;
     }
 

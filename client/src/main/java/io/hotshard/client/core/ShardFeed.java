@@ -174,8 +174,7 @@ final class ShardFeed {
         } else {
             requestNode = node;
             requestId++;
-            node.sendRequest(
-                    createRequest(subscription, maxBytes).encodeFrame(shardId), nowNs);
+            node.sendRequest(createRequest(subscription, maxBytes).encodeFrame(shardId), nowNs);
         }
         return nowNs + MIN_INTERVAL_NS;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,23 @@ public final class Archive {
         }
         return new ArchiveCut(
                 objects, view, timeMs == null ? intervals.getLast().endMs() : timeMs);
+    }
+
+    /** Returns the time through which one slice has all its shards, or null. It reads no object of another slice. */
+    public @Nullable Long readSliceEndMs(int sliceIndex) throws IOException {
+        ArchiveStream.Head head = getStream(sliceIndex).readHead();
+        if (head == null) {
+            return null;
+        }
+        Map<Long, Long> endMsByShardId = head.last().header().parts().stream()
+                .filter(part -> part.throughMs() != Long.MIN_VALUE)
+                .collect(Collectors.toMap(part -> (long) part.shardId(), LogObject.ShardPart::throughMs));
+        boolean hasAllShards = head.catalog().firstUses().stream()
+                .map(StreamCatalog.Moment::key)
+                .allMatch(shardId -> shardId % sliceCount != sliceIndex || endMsByShardId.containsKey(shardId));
+        return hasAllShards
+                ? endMsByShardId.values().stream().min(Long::compare).orElse(null)
+                : null;
     }
 
     /** Returns a number that grows with each object of the slice. */

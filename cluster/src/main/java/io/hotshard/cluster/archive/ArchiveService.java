@@ -1,7 +1,7 @@
 package io.hotshard.cluster.archive;
 
-import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
 import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
 import io.hotshard.cluster.backup.BackupMessage.LogGap;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;

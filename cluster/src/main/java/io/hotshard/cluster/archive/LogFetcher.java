@@ -1,19 +1,18 @@
 package io.hotshard.cluster.archive;
 
-import io.hotshard.protocol.feed.CostLimit;
-import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
 import io.hotshard.cluster.backup.BackupMessage.LogGap;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.feed.CostLimit;
 import io.hotshard.protocol.feed.SourceCost;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +63,9 @@ final class LogFetcher {
                 }
                 try {
                     BackupMessage reply = environment.sendRequest(
-                            nodeId, shardId, new ReadArchive(afterIndex, position, chunkBytes, maxCost, archivedTimeMs));
+                            nodeId,
+                            shardId,
+                            new ReadArchive(afterIndex, position, chunkBytes, maxCost, archivedTimeMs));
                     if (reply instanceof LogGap gap && !gap.isHistoryLost()) {
                         expiredNodeIds.add(nodeId);
                     } else if (reply instanceof LogChunk || reply instanceof LogGap) {

@@ -2,7 +2,6 @@ package io.hotshard.cluster.feed;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
-import io.hotshard.cluster.ControlOptions;
 import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.StoredHistory;

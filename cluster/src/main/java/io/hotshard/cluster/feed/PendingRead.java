@@ -7,7 +7,6 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SnapshotKey;
-import io.hotshard.protocol.feed.SourceCost;
 import io.hotshard.storage.disk.Disk;
 import java.util.ArrayList;
 import java.util.List;

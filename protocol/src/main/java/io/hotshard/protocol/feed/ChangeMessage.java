@@ -33,8 +33,7 @@ public sealed interface ChangeMessage {
             implements ChangeMessage {}
 
     /** Asks any replica for the {@link Page} that follows ranges. It waits up to maxWaitMs for an entry. */
-    record Read(
-            int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, int maxCost)
+    record Read(int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, int maxCost)
             implements ChangeMessage {}
 
     /**

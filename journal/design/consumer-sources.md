@@ -1,0 +1,30 @@
+# Which replica serves the feed and the archive
+
+## Problem
+
+With a feed reader and the archive, the hot leader's node in `churn` used 1.14 cores instead of 1.03, against a limit of 5% more. Both were meant to read only from
+followers on other nodes. That figure came from one run of each kind, with different hot leaders.
+
+A replica had three costs: follower, leader, and any replica on a node whose leaders execute over 3,000 calls/s. The background alone gives each of eight nodes 25,000, so
+**every replica had the highest cost**, and a reader took the first that it asked:
+
+- The archive asked each shard's preferred leader first. So it could read the hot log from the hot leader, and the other logs from their leaders.
+- The feed took each shard's first follower, also where that was on the hot leader's node. Every 5 s it first spent two rounds of refusals, 10 ms apart.
+
+The tests had covered one busy node among quiet ones, and that a cluster of busy nodes still serves.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A higher threshold | Wrong for any other machine or background rate |
+| More levels | Each adds a round of refusals |
+| Loads in the directory | It would commit continually |
+| **The cost is the node's call rate, doubled for a leader. A refusal names it, and after one round the reader accepts the cheapest within 25%.** | Chosen (`CostLimit`). A refusal is followed by the next request at once. The third round still accepts any replica, so a stalled follower delays a reader no longer than before. |
+
+`ChangeFeedScenarioTest` and `ArchiveSliceTest` check the choice among three busy nodes. `bench/tasks/consumer-cost.sh` measures the cost with one hot leader.
+
+## Dividing the readers of a scenario
+
+On 300 servers, one feed reader and one archive worker on the coordinator fell two minutes behind. Each generator now runs one slice of the archive, whose slices share no shard.
+The feed's slices are ranges of hashes, and a hot shard holds dates from all over that space, so every slice with one of them reads the shard's whole log. The feed therefore has at most four.
