@@ -56,6 +56,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Keeping compacted log for the change feed](design/log-retention.md)
 - [The log's files](design/log.md)
 - [A least interval between an ordinary node's wake-ups](design/loop-interval.md)
+- [A manual by task](design/manual.md)
 - [Many sales at once](design/many-sales.md)
 - [One memory budget](design/memory-budget.md)
 - [Merged reads and watches](design/merged-reads.md)

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "backup",
         description =
-                "Writes a consistent backup of an archive or, with the admin token, of a cluster while it serves.")
+                "Writes a consistent backup of an archive or, with the scope export, of a cluster while it serves.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class BackupCommand extends BaseCommand {
     @Option(
