@@ -16,10 +16,11 @@ sending heartbeats, on which an unreadable follower deletes its files.
 
 **Cost.** One change of leader. The former leader keeps its unreadable file until its next checkpoint or restart.
 
-**Still open.** A failed read that the leader needs itself, such as a result for a retry, still restarts it. While a follower is empty,
-that is a lost disk plus a restart, which needs `recover`, even if the fault lasted a second.
-`LeaderReadFaultTest.servesAfterReadFaultIfOneFollowerIsEmpty` is expected to fail. No fix was attempted: the lookup of a result has no error
-path, and replication would have to decide whether the leader continues.
+**The lookup of a result** at first still restarted the leader, so one retry during a read fault of a second stopped a shard with an empty follower
+(`LeaderReadFaultTest`). Now the call gets `UNAVAILABLE`, and the leader always continues and hands over, since it can still commit. The rule above was tried
+first and failed that test: a follower counts as reachable for 200 ms after its failure, and the leader restarted in that time.
+
+A failed read of a background task, such as a merge of result files, still restarts its replica, as any crash does.
 
 **Limit.** A wrong checksum restarts the leader too. With an empty follower, a majority is then damaged, which the fault model excludes.
 

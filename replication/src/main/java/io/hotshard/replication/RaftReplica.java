@@ -393,6 +393,13 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void handleReadError() {
+        prepareForInput();
+        context.recordReadError();
+        transferLeadership(Frames.NO_NODE);
+    }
+
+    @Override
     public boolean transferLeadership(int nodeId, long maxLoad) {
         prepareForInput();
         if (maxLoad != Long.MAX_VALUE && cutLinkMonitor.isBackingOff()) {

@@ -83,6 +83,12 @@ public interface Replica {
      */
     boolean transferLeadership(int nodeId, long maxLoad);
 
+    /**
+     * Reports a failed read that only a call needed. A leader hands over, since another replica's files may be readable.
+     * A restart would make it unverified, which stops a shard that has just lost a follower.
+     */
+    void handleReadError();
+
     /** Returns whether a transfer is in progress. The state machine should start no new batch meanwhile. */
     boolean isTransferringLeadership();
 

@@ -10,8 +10,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** For one second, a leader cannot read the stored result that a retry needs. Its files are intact. */
 final class LeaderReadFaultTest {
@@ -40,9 +38,6 @@ final class LeaderReadFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the failed read reopens the leader's replica, which is then unverified",
-            withExceptions = AssertionFailedError.class)
     void servesAfterReadFaultIfOneFollowerIsEmpty() throws IOException {
         ReplicaHost follower = scenario.getHosts(HOME).getLast();
         requireState(follower != scenario.getLeader(HOME), "the last replica is the leader");

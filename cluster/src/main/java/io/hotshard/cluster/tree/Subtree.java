@@ -137,7 +137,11 @@ public final class Subtree {
         int firstNodeId = FAN_OUT * (parent + 1);
         int endNodeId = Math.min(firstNodeId + FAN_OUT, state.getNodes().size());
         for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
-            Child child = childrenByNodeId.getOrDefault(nodeId, new Child(nowMs));
+            // The descendants of a lost node are often lost too, so the first poll decides whether to adopt the next
+            // level.
+            long creationMs =
+                    parent == position ? nowMs : nowMs - options.getChildTimeoutMs() + options.pollIntervalMs();
+            Child child = childrenByNodeId.getOrDefault(nodeId, new Child(creationMs));
             boolean removed = state.getNode(nodeId).isRemoved();
             if (!removed) {
                 selected.put(nodeId, child);

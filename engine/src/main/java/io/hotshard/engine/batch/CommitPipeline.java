@@ -121,6 +121,11 @@ public final class CommitPipeline {
         commitListener = listener;
     }
 
+    /** See {@link Replica#handleReadError}. */
+    public void handleReadError() {
+        replica.handleReadError();
+    }
+
     /** Returns the least time between two batches. */
     public long getBaseIntervalNs() {
         return pacer.getBaseIntervalNs();

@@ -4,6 +4,7 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** The calls whose result may be on disk. A result's size is unknown until it has been read, so few are read at a time. */
 final class DiskLookups {
@@ -11,17 +12,23 @@ final class DiskLookups {
     private static final int MAX_READ_COUNT = 16;
     private static final int MAX_COMPLETED_BYTES = 1024 * 1024;
 
-    /** storedResult is empty if the request has none. */
-    record Completion(ClientCall call, byte[] storedResult) {}
+    /** storedResult is empty if the request has none, and null if it could not be read. */
+    record Completion(ClientCall call, byte @Nullable [] storedResult) {
+        int getByteCount() {
+            return storedResult == null ? 0 : storedResult.length;
+        }
+    }
 
     private final ResultStore results;
     private final HeapAccount heap;
+    private final Runnable onReadError;
     private final ArrayDeque<ClientCall> unstartedCalls = new ArrayDeque<>();
     private final ArrayDeque<Completion> completions = new ArrayDeque<>();
     private int readCount;
     private int completedBytes;
 
-    DiskLookups(ResultStore results, HeapAccount heap) {
+    DiskLookups(ResultStore results, HeapAccount heap, Runnable onReadError) {
+        this.onReadError = onReadError;
         this.results = results;
         this.heap = heap;
     }
@@ -42,8 +49,8 @@ final class DiskLookups {
 
     Completion takeCompletion() {
         Completion completion = completions.removeFirst();
-        completedBytes -= completion.storedResult().length;
-        heap.addBytes(-completion.call().getParkedBytes() - completion.storedResult().length);
+        completedBytes -= completion.getByteCount();
+        heap.addBytes(-completion.call().getParkedBytes() - completion.getByteCount());
         startReads();
         return completion;
     }
@@ -52,12 +59,23 @@ final class DiskLookups {
         while (!unstartedCalls.isEmpty() && readCount < MAX_READ_COUNT && completedBytes < MAX_COMPLETED_BYTES) {
             ClientCall call = unstartedCalls.removeFirst();
             readCount++;
-            results.findOnDisk(call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult -> {
-                readCount--;
-                completedBytes += storedResult.length;
-                heap.addBytes(storedResult.length);
-                completions.add(new Completion(call, storedResult));
-            });
+            results.findOnDisk(
+                    call.partitionHash,
+                    call.requestIdHigh,
+                    call.requestIdLow,
+                    storedResult -> addCompletion(new Completion(call, storedResult)),
+                    () -> {
+                        addCompletion(new Completion(call, null));
+                        onReadError.run();
+                        return true;
+                    });
         }
+    }
+
+    private void addCompletion(Completion completion) {
+        readCount--;
+        completedBytes += completion.getByteCount();
+        heap.addBytes(completion.getByteCount());
+        completions.add(completion);
     }
 }

@@ -65,7 +65,8 @@ public final class Requests {
     public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
         this.results = context.store().getResults();
-        this.diskLookups = new DiskLookups(results, context.heap().openAccount(HeapPool.WAITING_CALLS));
+        this.diskLookups =
+                new DiskLookups(results, context.heap().openAccount(HeapPool.WAITING_CALLS), pipeline::handleReadError);
         this.pipeline = pipeline;
         this.metadata = metadata;
         this.statistics = statistics;
@@ -167,6 +168,13 @@ public final class Requests {
 
     private @Nullable ClientCall finishDiskLookup() {
         DiskLookups.Completion lookup = diskLookups.takeCompletion();
+        if (lookup.storedResult() == null) {
+            String message = "the leader cannot read its file of request results";
+            failCall(
+                    lookup.call(),
+                    new CallError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, message, RETRY_DELAY_MS, Frames.NO_NODE, 0));
+            return null;
+        }
         if (lookup.storedResult().length == 0) {
             return checkLegacyHomes(lookup.call()) ? lookup.call() : null;
         }

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Submits reads whose failure need not stop the replica, because they serve another one. */
+/** Submits reads whose failure need not stop the replica, because they serve another one or a single call. */
 public final class OptionalReads {
     private static final Logger LOGGER = LoggerFactory.getLogger(OptionalReads.class);
 
@@ -31,7 +31,7 @@ public final class OptionalReads {
     private static void handleReadError(
             Disk disk, Disk.Queue queue, UnreadableFileException error, BooleanSupplier onReadError) {
         if (onReadError.getAsBoolean()) {
-            LOGGER.warn("A read for another replica failed: {}", error.getMessage());
+            LOGGER.warn("The replica continues after a failed read: {}", error.getMessage());
             return;
         }
         Disk.Task<Boolean> failure = _ -> {

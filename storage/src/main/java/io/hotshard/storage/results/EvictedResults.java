@@ -2,11 +2,13 @@ package io.hotshard.storage.results;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.OptionalReads;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -73,16 +75,27 @@ final class EvictedResults {
         }
     }
 
-    void find(long keyHash, long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
+    void find(
+            long keyHash,
+            long partitionHash,
+            long requestIdHigh,
+            long requestIdLow,
+            Consumer<byte[]> onCompleted,
+            BooleanSupplier onReadError) {
         List<ResultFile> candidates = (filter == null || filter.mayContain(keyHash) ? files : unfilteredFiles)
                 .listFilesCovering(RequestId.getTimestampMs(requestIdHigh));
         candidates.forEach(file -> file.getFile().retain());
-        disk.submit(
+        OptionalReads.submitRead(
+                disk,
                 Disk.Queue.READ,
                 new ResultFileSearch(candidates, partitionHash, requestIdHigh, requestIdLow),
                 result -> {
                     releaseFiles(candidates);
                     onCompleted.accept(result);
+                },
+                () -> {
+                    releaseFiles(candidates);
+                    return onReadError.getAsBoolean();
                 });
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.api.codec.ByteWriter;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -34,9 +35,14 @@ public interface ResultStore {
     /**
      * Searches the files, after {@link #find} returned MAYBE_ON_DISK. If the callback receives an empty array, no
      * result existed at the time of this call; the caller must keep the request from executing in between. A stored
-     * result is never empty.
+     * result is never empty. After a read error, onReadError runs instead, and returns whether the replica continues.
      */
-    void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted);
+    void findOnDisk(
+            long partitionHash,
+            long requestIdHigh,
+            long requestIdLow,
+            Consumer<byte[]> onCompleted,
+            BooleanSupplier onReadError);
 
     /** Adds a result to the open batch, visible to {@link #find} at once. If one is present, it must be equal. */
     void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);

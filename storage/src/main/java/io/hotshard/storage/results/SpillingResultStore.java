@@ -7,6 +7,7 @@ import io.hotshard.storage.files.FileAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -111,9 +112,14 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
-    public void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
+    public void findOnDisk(
+            long partitionHash,
+            long requestIdHigh,
+            long requestIdLow,
+            Consumer<byte[]> onCompleted,
+            BooleanSupplier onReadError) {
         long keyHash = hashKey(partitionHash, requestIdHigh, requestIdLow);
-        evictedResults.find(keyHash, partitionHash, requestIdHigh, requestIdLow, onCompleted);
+        evictedResults.find(keyHash, partitionHash, requestIdHigh, requestIdLow, onCompleted, onReadError);
     }
 
     @Override

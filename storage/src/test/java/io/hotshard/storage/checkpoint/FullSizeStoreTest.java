@@ -150,7 +150,7 @@ final class FullSizeStoreTest {
     private static byte[] findResult(ResultStore results, ManualDisk disk, long highBits, long lowBits) {
         ByteWriter output = new ByteWriter();
         if (results.find(PARTITION_HASH, highBits, lowBits, output) == ResultStore.Lookup.MAYBE_ON_DISK) {
-            results.findOnDisk(PARTITION_HASH, highBits, lowBits, output::writeBytes);
+            results.findOnDisk(PARTITION_HASH, highBits, lowBits, output::writeBytes, () -> false);
             disk.runUntilIdle();
         }
         return output.toByteArray();

@@ -201,7 +201,7 @@ final class StoreScenario implements AutoCloseable {
             return output.toByteArray();
         }
         AtomicReference<byte[]> diskResult = new AtomicReference<>();
-        results.findOnDisk(result.partitionHash(), id.highBits(), id.lowBits(), diskResult::set);
+        results.findOnDisk(result.partitionHash(), id.highBits(), id.lowBits(), diskResult::set, () -> false);
         while (diskResult.get() == null) {
             assertTrue(disk.runRandomStep(random), "the lookup did not complete");
         }

@@ -161,7 +161,7 @@ final class EvictedResultsTest {
             assertTrue(
                     results.mayContain(id.getTimestampMs(), keyHash), () -> "requestId=" + id + " is reported absent");
             ByteWriter output = new ByteWriter();
-            results.find(keyHash, PARTITION_HASH, id.highBits(), id.lowBits(), output::writeBytes);
+            results.find(keyHash, PARTITION_HASH, id.highBits(), id.lowBits(), output::writeBytes, () -> false);
             while (disk.hasPendingSteps(Disk.Queue.READ)) {
                 disk.runStep(Disk.Queue.READ);
             }

@@ -276,7 +276,7 @@ final class SpillingResultStoreTest {
     void expiryWaitsForPendingLookup() {
         RequestId id = addCommittedResults(100_000).getFirst();
         AtomicReference<byte[]> result = new AtomicReference<>();
-        store.findOnDisk(PARTITION_HASH, id.highBits(), id.lowBits(), result::set);
+        store.findOnDisk(PARTITION_HASH, id.highBits(), id.lowBits(), result::set, () -> false);
         store.expireBefore(START_MS + DAY_MS);
         while (disk.hasPendingSteps(Disk.Queue.BACKGROUND)) {
             disk.runStep(Disk.Queue.BACKGROUND);
@@ -328,7 +328,7 @@ final class SpillingResultStoreTest {
     private byte[] findResult(RequestId id) {
         ByteWriter output = new ByteWriter();
         if (store.find(PARTITION_HASH, id.highBits(), id.lowBits(), output) == Lookup.MAYBE_ON_DISK) {
-            store.findOnDisk(PARTITION_HASH, id.highBits(), id.lowBits(), output::writeBytes);
+            store.findOnDisk(PARTITION_HASH, id.highBits(), id.lowBits(), output::writeBytes, () -> false);
             disk.runUntilIdle();
         }
         return output.toByteArray();
