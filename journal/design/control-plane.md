@@ -32,6 +32,10 @@ changed after a version, no node keeps a history, and a new cluster of 1,000 nod
 | Children find their parents | A node that lost its cache cannot find a directory whose replicas have all moved |
 | **Parents poll children, in a heap of node IDs with fan-out 10** | Chosen. Nodes that are added do not change the shape, and an ancestor polls the children of a silent node. |
 
+A zone's loss takes a third of every level, and each adopted level at first had its own timeout of 3 s. On 300 idle nodes the last shard thus got its
+arbiter after 9.5 s. An adopted node now gets one poll before its children are adopted too, which takes 6.0 s (one run each, seed 1). A needless adoption only
+gives some nodes two parents for a second.
+
 A report is sent only when it changes, and a load figure only when it changes by an eighth. `status` does not use the
 tree: it asks each node over HTTP, so it is current, and works while the directory is down.
 

@@ -59,6 +59,7 @@ final class DirectPaths {
 
     private final RelayContext context;
     private final NodeTable<Path> paths;
+    private final AnswerMonitor answerMonitor = new AnswerMonitor(this);
     private final HandshakeBudget invitationBudget = new HandshakeBudget();
     private final HandshakeBudget dialBudget = new HandshakeBudget();
 
@@ -66,6 +67,11 @@ final class DirectPaths {
         this.context = context;
         this.paths = new NodeTable<>(
                 id -> new Path(context.grid.areNeighbors(context.nodeId, id) ? State.CONNECTED : State.UNCONNECTED));
+    }
+
+    /** All users of a forwarder share this judgement, so one ping tests it for all of them. */
+    AnswerMonitor getAnswerMonitor() {
+        return answerMonitor;
     }
 
     /** Any thread. */

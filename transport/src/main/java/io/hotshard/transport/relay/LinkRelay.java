@@ -50,7 +50,7 @@ final class LinkRelay {
     private final Uplinks uplinks;
     private final DirectPaths paths;
     private final Intermediaries intermediaries;
-    private final AnswerMonitor intermediaryAnswers;
+    private final AnswerMonitor answers;
     private final NodeTable<Peer> peers = new NodeTable<>(nodeId -> new Peer());
     private volatile long lastReturnPathExpiryNs = Long.MIN_VALUE;
 
@@ -65,7 +65,7 @@ final class LinkRelay {
         this.streams = new MergedStreams(context, relays);
         this.uplinks = new Uplinks(context, streams);
         this.paths = paths;
-        this.intermediaryAnswers = new AnswerMonitor(paths);
+        this.answers = paths.getAnswerMonitor();
         this.intermediaries = new Intermediaries(context, paths);
     }
 
@@ -174,8 +174,7 @@ final class LinkRelay {
     /** Reports that nodeId has forwarded frames or answered a ping. */
     void recordAnswer(int nodeId, long nowNs) {
         intermediaries.recordAnswer(nodeId, nowNs);
-        relays.recordAnswer(nodeId);
-        intermediaryAnswers.recordAnswer(nodeId);
+        answers.recordAnswer(nodeId);
     }
 
     void handleDecline(int relayNodeId, long nowNs) {
@@ -215,10 +214,10 @@ final class LinkRelay {
     /** No link tells a node that only forwards frames that its next hop is lost, so it must find that out itself. */
     private int selectResponsiveNodeId(IntSupplier selector, long nowNs) {
         int nodeId = selector.getAsInt();
-        if (nodeId == Frames.NO_NODE || intermediaryAnswers.tryUseNode(nodeId, nowNs)) {
+        if (nodeId == Frames.NO_NODE || answers.tryUseNode(nodeId, nowNs)) {
             return nodeId;
         }
-        intermediaryAnswers.recordAnswer(nodeId);
+        answers.recordAnswer(nodeId);
         intermediaries.recordFailure(nodeId, nowNs);
         return selector.getAsInt();
     }

@@ -38,7 +38,7 @@ final class RelaySelector {
     RelaySelector(RelayContext context, DirectPaths paths) {
         this.context = context;
         this.paths = paths;
-        this.answers = new AnswerMonitor(paths);
+        this.answers = paths.getAnswerMonitor();
         this.detector = CrowdDetector.createForLinks(context.framesPerSecond);
     }
 
@@ -112,17 +112,12 @@ final class RelaySelector {
         return Frames.NO_NODE;
     }
 
-    /** Reports that nodeId has forwarded frames or answered a ping. */
-    void recordAnswer(int nodeId) {
-        answers.recordAnswer(nodeId);
-    }
-
     void recordFailure(int nodeId, long nowNs) {
         excludeUntil(nodeId, nowNs + FAILURE_RETRY_DELAY_NS);
     }
 
     void excludeUntil(int nodeId, long timeNs) {
-        recordAnswer(nodeId);
+        answers.recordAnswer(nodeId);
         relays.getValue(nodeId).retryTimeNs = timeNs;
     }
 
