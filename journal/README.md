@@ -64,6 +64,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [What operators see during a sale](design/monitoring.md)
 - [One node runtime for the server and the simulator](design/node-runtime.md)
 - [Evicting written files from the page cache](design/page-cache.md)
+- [Which class judges whether a peer responds](design/peer-liveness.md)
 - [Placement, popular events and the defaults at scale](design/placement.md)
 - [Pulled against pushed loans](design/pushed-loans.md)
 - [A radix trie with dense pages](design/radix-trie.md)
@@ -156,6 +157,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A backup gave up during a series of faults](bugs/backup/backup-gives-up-under-faults.md)
 - [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
 - [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
+- [A deposed leader ended the change feed with `HISTORY_LOST`](bugs/backup/deposed-leader-reports-lost-history.md)
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
 - [A backup did not restore into a cluster with the same options](bugs/backup/restore-exceeds-shard-memory.md)
 - [Two overlapping restores lost rows](bugs/backup/restore-loads-former-owners.md)

@@ -19,6 +19,8 @@ import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeReader;
@@ -59,6 +61,27 @@ final class ChangeFeedScenarioTest {
         assertEquals(
                 0,
                 assertInstanceOf(ChangeMessage.Page.class, awaitReply(replies)).changes().length);
+    }
+
+    @Test
+    void reportsNoLossBecauseOfBatchesThatADeposedLeaderCannotCommit() {
+        RangeCursor cursor = locatePresent(false);
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ScriptedNetwork.HeldFrames frames = scenario.isolateHomeLeader();
+        scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.waitForSuccessor(leader);
+        long appliedIndex = leader.findStatus().replica().appliedIndex();
+        assertEquals(cursor.logIndex() + 1, appliedIndex);
+
+        // At that index, the successor has an entry without a batch. Another log could have a batch of a later term.
+        for (HistoryPosition position :
+                List.of(cursor.position(), locatePresent(false).position())) {
+            ChangeMessage reply = readPage(leader, cursor.withPosition(appliedIndex, position), SourceCost.LEADER);
+            CallError error =
+                    assertInstanceOf(ChangeMessage.Failure.class, reply).error();
+            assertEquals(ErrorCode.UNAVAILABLE, error.code(), error::message);
+        }
+        frames.dropFrames();
     }
 
     @Test

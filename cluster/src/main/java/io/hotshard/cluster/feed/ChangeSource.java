@@ -116,10 +116,18 @@ public final class ChangeSource {
         // A recovery can also replace the entries that follow the cursor's last batch.
         boolean hasSkippedBatch =
                 last.isAfter(cursor.position()) && replica.getAppliedPosition().index() <= cursor.logIndex();
-        if ((hasReachedCursor && !StoredHistory.containsPosition(rows, cursor.position())) || hasSkippedBatch) {
-            return createLossError(cursor.range());
+        boolean lacksCursor = hasReachedCursor && !StoredHistory.containsPosition(rows, cursor.position());
+        if (!lacksCursor && !hasSkippedBatch) {
+            return null;
         }
-        return null;
+        // The uncommitted batches of a deposed leader conflict with a valid cursor too, unless they are of a later
+        // term.
+        boolean isCertain = replica.getCommitIndex()
+                        >= Math.min(replica.getAppliedPosition().index(), cursor.logIndex())
+                || (lacksCursor && last.term() > cursor.position().term());
+        return isCertain
+                ? createLossError(cursor.range())
+                : createRefusal("has uncommitted batches that conflict with the cursor");
     }
 
     private @Nullable CallError findMissingArrivalError(RangeCursor cursor, RangeCursor.Handoff handoff) {
