@@ -13,7 +13,9 @@ interface CallMix {
         /** CHURN with the wallets on the shards of a full cluster, so that few calls share a loan. */
         FANOUT(300, 80),
         /** FANOUT in the largest cluster. */
-        FANOUT_1000(1_000, 80);
+        FANOUT_1000(1_000, 80),
+        /** One shared shard of a tour: CHURN on many events, beside reads of their seat maps. */
+        TOUR(216, 30);
 
         final int shardCount;
         final int attemptsPerMs;
@@ -24,7 +26,7 @@ interface CallMix {
         }
 
         boolean hasRefunds() {
-            return this == CHURN || this == FANOUT || this == FANOUT_1000;
+            return this == CHURN || this == FANOUT || this == FANOUT_1000 || this == TOUR;
         }
 
         boolean isEveryAttemptPaid() {
