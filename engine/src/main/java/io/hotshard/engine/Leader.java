@@ -38,6 +38,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.transport.CallHandler;
 import io.hotshard.transport.StreamReceiver;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,7 @@ final class Leader {
 
     private long nextTimerNs;
     private boolean areLinkTimersDue;
+    private boolean sharesRelays;
     private boolean hasCurrentTime;
     /** Whether this slice stops at a parked call's planned time. New calls may have arrived after it, so none starts. */
     private boolean isTimeHeld;
@@ -181,7 +183,7 @@ final class Leader {
                 context.heap()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor, metadata.getLineage());
-        pipeline.setReservedRelays(directory.get().hasReservedRelays(shardId));
+        updateRelays(directory.get());
         applySuspension();
     }
 
@@ -204,7 +206,12 @@ final class Leader {
 
     void updateDirectory(Directory directory) {
         ownership.updateRoutes(directory);
-        pipeline.setReservedRelays(directory.hasReservedRelays(shardId));
+        updateRelays(directory);
+    }
+
+    private void updateRelays(Directory current) {
+        sharesRelays = current.sharesReservedRelays(shardId) && RelayRouter.canRelayLinks(current.getNodeCount());
+        pipeline.setReservedRelays(current.hasReservedRelays(shardId), sharesRelays);
     }
 
     void setOrderedMove(@Nullable ShardRange range) {
@@ -412,7 +419,10 @@ final class Leader {
             runDueLinkTimers(nowNs);
             int linkCount = links.flushLinks(nowNs);
             int newCallCount = cycle.recordFlush(
-                    executor.getParkedCallCount(), network.isCongested(), pipeline.getBaseIntervalNs(), nowNs);
+                    executor.getParkedCallCount(),
+                    sharesRelays || network.isCongested(),
+                    pipeline.getBaseIntervalNs(),
+                    nowNs);
             pipeline.recordFlush(cycle.isActive() ? linkCount : 0, newCallCount);
         }
         return getFlushTimeNs();

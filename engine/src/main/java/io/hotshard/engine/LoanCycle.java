@@ -29,10 +29,10 @@ final class LoanCycle {
         return flushTimeNs;
     }
 
-    /** Returns about how many calls have been parked since the previous flush. */
-    int recordFlush(int parkedCallCount, boolean isCongested, long batchIntervalNs, long nowNs) {
+    /** Returns about how many calls have been parked since the previous flush. With isForced, their number does not matter. */
+    int recordFlush(int parkedCallCount, boolean isForced, long batchIntervalNs, long nowNs) {
         int newCallCount = parkedCallCount - earlierCallCount;
-        isActive = isCongested || newCallCount >= MIN_CALL_COUNT;
+        isActive = isForced || newCallCount >= MIN_CALL_COUNT;
         earlierCallCount = parkedCallCount;
         flushTimeNs = nowNs + MAX_INTERVAL_COUNT * batchIntervalNs;
         hasResumeBacklog = true;

@@ -124,6 +124,17 @@ public final class Directory {
         return !relayCandidates.spareNodeIds().isEmpty() && getSaleShardIds().contains(shardId);
     }
 
+    /** Returns whether those relays also serve another sale. */
+    public boolean sharesReservedRelays(int shardId) {
+        return hasReservedRelays(shardId)
+                && Collections.frequency(
+                                relayCandidates.saleRelayNodeIds(),
+                                relayCandidates
+                                        .saleRelayNodeIds()
+                                        .get(getSaleShardIds().indexOf(shardId)))
+                        > 1;
+    }
+
     public int getMaxRelayCount() {
         return relayCandidates.getMaxRelayCount();
     }

@@ -113,11 +113,18 @@ final class TicketingMix implements CallMix {
     public void auditRows(InProcessClients clients) {
         List<Availability> totals = new ArrayList<>();
         for (long eventId : eventIds) {
-            clients.sendCall(Functions.GET_AVAILABILITY, new EventRequest(eventId), result -> totals.add(result.getValue()));
+            clients.sendCall(
+                    Functions.GET_AVAILABILITY, new EventRequest(eventId), result -> totals.add(result.getValue()));
         }
         clients.runUntilIdle();
-        CallMix.requireEqual("soldCount", soldSeatCount, totals.stream().mapToLong(Availability::soldCount).sum());
-        CallMix.requireEqual("revenueCents", revenueCents, totals.stream().mapToLong(Availability::revenueCents).sum());
+        CallMix.requireEqual(
+                "soldCount",
+                soldSeatCount,
+                totals.stream().mapToLong(Availability::soldCount).sum());
+        CallMix.requireEqual(
+                "revenueCents",
+                revenueCents,
+                totals.stream().mapToLong(Availability::revenueCents).sum());
         clients.runCalls(spentCentsByFan.length, fanIndex -> auditWallet(clients, fanIndex));
     }
 

@@ -54,6 +54,7 @@ final class BatchPacer {
     private boolean shortened;
     private boolean hasManyOwners;
     private boolean hasReservedRelays;
+    private boolean sharesRelays;
     private boolean isCongested;
 
     BatchPacer(LongSupplier commitLatencyNs, long minIntervalNs) {
@@ -78,8 +79,9 @@ final class BatchPacer {
         isCongested = value;
     }
 
-    void setReservedRelays(boolean value) {
-        hasReservedRelays = value;
+    void setReservedRelays(boolean hasReservedRelays, boolean sharesRelays) {
+        this.hasReservedRelays = hasReservedRelays;
+        this.sharesRelays = sharesRelays;
     }
 
     void recordFlush(int ownerCount, int callCount) {
@@ -90,7 +92,7 @@ final class BatchPacer {
 
     /** Halves the current interval, except with many owners, one of which nearly always has a contended row. */
     void shortenInterval() {
-        shortened = !hasManyOwners && !isCongested;
+        shortened = !hasManyOwners && !isCongested && !sharesRelays;
     }
 
     /**
@@ -118,6 +120,10 @@ final class BatchPacer {
     }
 
     private long computeCommitIntervalNs(long latencyNs) {
+        if (sharesRelays) {
+            // The relays wait for the slowest of their leaders, so a shorter interval would only add packets.
+            return MAX_MANY_OWNER_INTERVAL_NS;
+        }
         if (isCongested) {
             return Math.min(latencyNs * 5, MAX_CONGESTED_INTERVAL_NS);
         }

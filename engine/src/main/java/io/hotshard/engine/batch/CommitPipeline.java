@@ -136,9 +136,9 @@ public final class CommitPipeline {
         pacer.recordFlush(ownerCount, callCount);
     }
 
-    /** See {@link io.hotshard.protocol.Directory#hasReservedRelays}. */
-    public void setReservedRelays(boolean hasReservedRelays) {
-        pacer.setReservedRelays(hasReservedRelays);
+    /** See {@link io.hotshard.protocol.Directory#sharesReservedRelays}. */
+    public void setReservedRelays(boolean hasReservedRelays, boolean sharesRelays) {
+        pacer.setReservedRelays(hasReservedRelays, sharesRelays);
     }
 
     /** See {@link io.hotshard.protocol.PeerNetwork#isCongested}. */

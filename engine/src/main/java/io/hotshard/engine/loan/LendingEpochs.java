@@ -88,6 +88,9 @@ final class LendingEpochs {
 
     /** Closes the epochs that expire by timeNs. Their loan records precede the close in the log. */
     void closeEpochs(long timeNs) {
+        if (epochsByShardId.isEmpty()) {
+            return;
+        }
         List<Epoch> expiredEpochs = epochsByShardId.values().stream()
                 .filter(epoch -> epoch.deadlineNs <= timeNs)
                 .toList();

@@ -30,6 +30,16 @@ final class BatchPacerTest {
         assertEquals(expectedIntervalUs * 1000, pacer.getCloseTimeNs());
     }
 
+    @ParameterizedTest(name = "commitUs={0}")
+    @CsvSource({"500", "50000"})
+    void givesAllLeadersOfSharedRelaysOneInterval(long commitUs) {
+        BatchPacer pacer = new BatchPacer(() -> commitUs * 1000, MIN_INTERVAL_NS);
+        pacer.setReservedRelays(true, true);
+        pacer.startInterval(0);
+        pacer.shortenInterval();
+        assertEquals(16_000_000, pacer.getCloseTimeNs());
+    }
+
     @Test
     void usesMinimumIntervalForSequentialCaller() {
         BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
@@ -71,7 +81,7 @@ final class BatchPacerTest {
     void shortensIntervalOfLargeSaleWhileItsLeaderHasSpareTime(
             boolean hasReservedRelays, int callsPerMs, int executionPercent, int expectedIntervalMs) {
         BatchPacer pacer = new BatchPacer(() -> 8_000_000, MIN_INTERVAL_NS);
-        pacer.setReservedRelays(hasReservedRelays);
+        pacer.setReservedRelays(hasReservedRelays, false);
         for (int count = 0; count < 500; count++) {
             long intervalNs = pacer.getBaseIntervalNs();
             pacer.recordExecution(intervalNs * executionPercent / 100);
