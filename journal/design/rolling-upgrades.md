@@ -51,7 +51,7 @@ The simulated operator finalizes at random times. The simulator has no sockets, 
 ## Rules for the next release
 1. At the first change of a format or protocol rule, add `V3`, support 2 to 3, and remove the code that writes `V1`. Stored formats keep their readers.
 2. Branch on `NodeHost.getClusterVersion()`. Write nothing new before, not even a key of `node.json`, a setting's name or a token scope.
-3. `HELLO` and the JSON of the admin routes can only gain trailing or optional fields.
+3. Without a new version, `HELLO` can gain trailing fields, and a node's status optional ones, but no constant of an enum. Nodes and commands of the older release parse both.
 4. Send a client a new frame only if its `HELLO` supports it. Relays forward clients' frames, so a new client frame also needs the active version.
 5. Backups and archives are written by the command, which is upgraded before finalization. They too must keep the old format until then, or a rollback could not read them.
 6. A directory that is marked 1 is refused by a release that supports 2 to 3. To open it after a full stop, that release needs an explicit conversion step, which does not exist yet.

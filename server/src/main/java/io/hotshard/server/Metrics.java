@@ -1,7 +1,6 @@
 package io.hotshard.server;
 
 import io.hotshard.api.Catalog;
-import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
@@ -228,10 +227,10 @@ final class Metrics {
                 shard -> shard.engine().failingScheduledCalls().callCount());
     }
 
-    private void addHttpErrorCounter(Map<ErrorCode, Long> counts) {
+    private void addHttpErrorCounter(Map<String, Long> counts) {
         CounterSnapshot.Builder counter =
                 CounterSnapshot.builder().name(PREFIX + "http_errors").help("HTTP calls that ended without a result");
-        counts.forEach((code, count) -> counter.dataPoint(createCounterPoint(Labels.of("error", code.name()), count)));
+        counts.forEach((code, count) -> counter.dataPoint(createCounterPoint(Labels.of("error", code), count)));
         snapshots.metricSnapshot(counter.build());
     }
 

@@ -1,6 +1,5 @@
 package io.hotshard.server.admin;
 
-import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.protocol.ClusterVersions;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure
  * @param quarantines describes each function that the node refuses to run
  * @param lastHotPartitions what the leaders of shards last told this node
+ * @param httpErrorCounts by the name of the error code, which a node of a later release can have added
  * @param release null from a release that does not report it, as are clusterVersions and settings
  * @param settings the values that node.json or the cluster gives, by key
  */
@@ -36,7 +36,7 @@ public record NodeStatus(
         List<ClosedShard> closedShards,
         List<String> quarantines,
         List<HotPartitions> lastHotPartitions,
-        Map<ErrorCode, Long> httpErrorCounts,
+        Map<String, Long> httpErrorCounts,
         @Nullable String release,
         @Nullable ClusterVersions clusterVersions,
         @Nullable Map<String, Long> settings) {

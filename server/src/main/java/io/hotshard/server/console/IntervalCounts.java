@@ -69,8 +69,10 @@ final class IntervalCounts {
     private void addHttpErrors(NodeStatus earlier, NodeStatus later) {
         later.httpErrorCounts().forEach((code, total) -> {
             long count = total - earlier.httpErrorCounts().getOrDefault(code, 0L);
-            if (code.isRetryable() && count > 0) {
-                addFunctionCount(FORWARDED_FUNCTION, code.name(), count);
+            if (count > 0
+                    && ERROR_NAMES.contains(code)
+                    && ErrorCode.valueOf(code).isRetryable()) {
+                addFunctionCount(FORWARDED_FUNCTION, code, count);
             }
         });
     }

@@ -3,8 +3,8 @@ package io.hotshard.server.http;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.protocol.RateLimitedLog;
-import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
@@ -19,10 +19,10 @@ public final class HttpCallMonitor {
     private final RateLimitedLog failedCallLog =
             new RateLimitedLog(LoggerFactory.getLogger(HttpCallMonitor.class)::warn, "Failed HTTP call");
 
-    public Map<ErrorCode, Long> getCounts() {
-        Map<ErrorCode, Long> counts = new EnumMap<>(ErrorCode.class);
+    public Map<String, Long> getCounts() {
+        Map<String, Long> counts = new TreeMap<>();
         for (ErrorCode code : ErrorCode.values()) {
-            counts.put(code, countsByCode.get(code.ordinal()));
+            counts.put(code.name(), countsByCode.get(code.ordinal()));
         }
         return counts;
     }

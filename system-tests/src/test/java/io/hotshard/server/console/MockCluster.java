@@ -138,7 +138,8 @@ final class MockCluster implements AutoCloseable {
                 {"shardId": 0, "term": %d, "rates": [{"partition": "event:42", "callsPerSecond": 80000}]}""".formatted(hotCopyTermsByNodeId.get(nodeId)) : "";
         return """
                 {"nodeId": %d, "applicationVersion": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
-                 "lastHotPartitions": [%s], "httpErrorCounts": {}, "connectedNodeIds": %s,
+                 "lastHotPartitions": [%s], "httpErrorCounts": {"ERROR_OF_LATER_RELEASE": 0},
+                 "fieldOfLaterRelease": 1, "connectedNodeIds": %s,
                  "cpu": {"speed": 3000, "stolenPercent": 0, "contendedPercent": 0},
                  "shards": [%s]}""".formatted(
                 nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, hotCopy, connectedNodeIds, replicas);
