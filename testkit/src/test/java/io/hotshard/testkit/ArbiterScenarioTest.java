@@ -8,13 +8,17 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.cluster.directory.ZoneSpread;
+import io.hotshard.cluster.tree.ControlMessage.Update;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
@@ -248,6 +252,28 @@ final class ArbiterScenarioTest {
         test.events.runFor(1_000);
 
         assertTrue(node.getHost(0).findStatus().replica().directoryLost());
+    }
+
+    /** A node that was down misses the versions in between, and a directory without a leader publishes no further one. */
+    @Test
+    void changesTheRoleOfANodeWithinOneVersionOfTheDirectory() {
+        int nodeId = getReplicas().arbiterNodeIds().getFirst();
+        List<Integer> survivorNodeIds = listSurvivorNodeIds();
+        survivorNodeIds.forEach(survivorId -> test.getNode(survivorId).crashProcess(true));
+        test.events.runFor(5_000);
+        ClusterState state = test.getState();
+        ShardRecord changed = state.getShard(0)
+                .withReplicas(ReplicaSet.createStable(
+                        List.of(survivorNodeIds.getFirst(), survivorNodeIds.getLast(), nodeId)));
+        ClusterState nextState = state.applyDelta(
+                new StateDelta(state.getVersion(), state.getVersion() + 1, List.of(), List.of(changed), List.of()));
+        byte[] frame = Update.createUpdate(nextState, state.getVersion()).encodeFrame();
+
+        test.getNode(nodeId).getAgent().deliverInput(agent -> agent.receiveFrame(survivorNodeIds.getFirst(), frame));
+        test.events.runFor(5_000);
+
+        ShardReplica replica = test.getNode(nodeId).getHost(0).findReplica();
+        assertTrue(replica != null && !replica.isArbiter(), shard::describeReplicas);
     }
 
     @Test

@@ -118,10 +118,10 @@ final class ReplicaSupervisor {
             return;
         }
         Marker marker = markersByShardId.get(shardId);
-        boolean stateIsNewer = marker == null || state.getVersion() > marker.version();
         if (marker == null || marker.isTombstone()) {
             MarkerKind kind = assignedKindsByShardId.get(shardId);
-            if (stateIsNewer && kind != null) {
+            // The version of a tombstone can assign the other role, and may be the last while the directory is down.
+            if (kind != null && (marker == null || state.getVersion() >= marker.version())) {
                 createReplica(state.getShard(shardId), kind, marker);
             }
             return;
@@ -129,7 +129,7 @@ final class ReplicaSupervisor {
         if (openShardIds.add(shardId)) {
             host.openReplica(shardId, marker.kind() == MarkerKind.ARBITER);
         }
-        if (!stateIsNewer || isAssigned(marker)) {
+        if (state.getVersion() <= marker.version() || isAssigned(marker)) {
             return;
         }
         if (marker.kind() == MarkerKind.ARBITER) {
