@@ -5,9 +5,11 @@
 source "$(dirname "$0")/common.sh"
 export HOT_SHARD_ID=${HOT_SHARD_ID:-1}
 
+exit_code=0
 for round in 1 2 3; do
   echo "round=$round, without consumers:"
-  "$tasks/changes.sh" "$@"
+  "$tasks/changes.sh" "$@" || exit_code=$?
   echo "round=$round, with the feed and the archive:"
-  "$tasks/archive.sh" --changes "$@"
+  "$tasks/archive.sh" --changes "$@" || exit_code=$?
 done
+exit "$exit_code"
