@@ -44,7 +44,7 @@ final class LauncherTest {
                 grep -q warning errors
                 cat output
                 """);
-        assertTrue(output.matches("Hotshard \\S+\n"), output);
+        assertTrue(output.matches("Hotshard \\S+ \\(cluster versions [0-9]+ to [0-9]+\\)\n"), output);
     }
 
     @Test
