@@ -28,3 +28,7 @@ The tests had covered one busy node among quiet ones, and that a cluster of busy
 
 On 300 servers, one feed reader and one archive worker on the coordinator fell two minutes behind. Each generator now runs one slice of the archive, whose slices share no shard.
 The feed's slices are ranges of hashes, and a hot shard holds dates from all over that space, so every slice with one of them reads the shard's whole log. The feed therefore has at most four.
+
+With a worker beside each of 16 two-core generators, at a third of the tour, the generators lagged by 1.5 s. A worker used about 0.3 cores: 59% of its samples were the JIT compiler,
+17% a survey of all 100 nodes, which it repeated each second to learn the directory, and 15% archiving. It now asks one node (`StatePoller`), and `--consumer-hosts` gives the readers their own machines.
+Stopping at the first compiler tier was rejected, since only the second has the intrinsics for TLS.

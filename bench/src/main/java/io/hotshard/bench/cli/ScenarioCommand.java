@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,6 +50,14 @@ public final class ScenarioCommand implements Subcommand {
             split = ",",
             description = "The hosts that send the load.")
     private List<String> generatorHosts;
+
+    @Option(
+            names = "--consumer-hosts",
+            paramLabel = "HOST",
+            split = ",",
+            description =
+                    "Further hosts, which only read the change feed and run the archive. Default: the generators do.")
+    private List<String> consumerHosts = new ArrayList<>();
 
     @Option(
             names = "--coordinator",
@@ -119,6 +128,7 @@ public final class ScenarioCommand implements Subcommand {
                         .cluster()
                         .shardCount(),
                 generatorHosts,
+                consumerHosts,
                 Addresses.parseAddress(coordinatorAddress),
                 dataDirectory,
                 Files.createDirectories(outputDirectory),

@@ -12,7 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One generator's slices of a run's change feed and archive. A failure is a problem of the run, and does not stop it. */
+/** One host's slices of a run's change feed and archive. A failure is a problem of the run, and does not stop it. */
 final class HostConsumers implements AutoCloseable {
     /** Each slice of the feed reads the whole log of every shard that has one of its partitions, so hot shards pay for each. */
     private static final int MAX_FEED_SLICE_COUNT = 4;
@@ -33,14 +33,15 @@ final class HostConsumers implements AutoCloseable {
 
     /** Returns once this host's shards have bases, so that the run does not compete with their copies. */
     void startConsumers(Layout layout, int hostIndex) {
-        List<Integer> generatorIndexes = layout.listHosts(Role.GENERATOR);
-        int index = generatorIndexes.indexOf(hostIndex);
-        int archiveSliceCount = Math.min(generatorIndexes.size(), context.shardCount());
+        List<Integer> hostIndexes =
+                layout.listHosts(context.consumerHosts().isEmpty() ? Role.GENERATOR : Role.CONSUMER);
+        int index = hostIndexes.indexOf(hostIndex);
+        int archiveSliceCount = Math.min(hostIndexes.size(), context.shardCount());
         if (workload.archived() && index >= 0 && index < archiveSliceCount) {
             archive = new ScenarioArchive(context, hostIndex, new Slice(index, archiveSliceCount), problems);
             archive.startWorker();
         }
-        int feedSliceCount = Math.min(generatorIndexes.size(), MAX_FEED_SLICE_COUNT);
+        int feedSliceCount = Math.min(hostIndexes.size(), MAX_FEED_SLICE_COUNT);
         if (!workload.changeFeedTables().isEmpty() && index >= 0 && index < feedSliceCount) {
             startFeed(new Slice(index, feedSliceCount));
         }

@@ -20,6 +20,7 @@ record Layout(Map<Integer, Role> rolesByHost, List<List<Integer>> faultHostIndex
     /** hotShardIds starts with the shard of the most popular event. */
     static Layout createLayout(
             List<Integer> hostIndexes,
+            int firstConsumerIndex,
             ClusterStatus status,
             Directory directory,
             List<Integer> hotShardIds,
@@ -30,7 +31,9 @@ record Layout(Map<Integer, Role> rolesByHost, List<List<Integer>> faultHostIndex
             roles.put(
                     index,
                     hotShardIds.stream()
-                            .map(shardId -> findRole(index, status, directory, shardId))
+                            .map(shardId -> index >= firstConsumerIndex
+                                    ? Role.CONSUMER
+                                    : findRole(index, status, directory, shardId))
                             .min(Comparator.naturalOrder())
                             .orElseThrow());
         }

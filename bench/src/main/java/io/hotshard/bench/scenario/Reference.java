@@ -53,6 +53,7 @@ final class Reference {
     static Plan createPlan(
             Scenario.Run run, Workload workload, Layout layout, ClusterStatus status, List<Integer> liveHosts) {
         List<Integer> hostIndexes = liveHosts.stream()
+                .filter(index -> layout.getRole(index) != Role.CONSUMER)
                 .filter(index -> layout.getRole(index) != Role.SPARE
                         || !status.nodes().get(index).reserved())
                 .sorted(Comparator.comparing(layout::getRole))

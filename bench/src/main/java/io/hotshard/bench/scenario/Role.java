@@ -8,5 +8,7 @@ public enum Role {
     WALLET_LEADER,
     /** A server that leads no wallets, such as an unused reserved one. */
     SPARE,
-    GENERATOR
+    GENERATOR,
+    /** Only reads the change feed and runs the archive. */
+    CONSUMER
 }

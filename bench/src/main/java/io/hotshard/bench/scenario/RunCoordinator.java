@@ -182,7 +182,12 @@ final class RunCoordinator {
     private Layout publishLayout(ClusterStatus status, List<Integer> hotShardIds) throws IOException {
         try (HotshardClient client = HotshardClient.connect(context.cluster(), ClientOptions.DEFAULT)) {
             Layout layout = Layout.createLayout(
-                    barriers.listLiveHosts(), status, client.getDirectory(), hotShardIds, run.faults());
+                    barriers.listLiveHosts(),
+                    context.getFirstConsumerIndex(),
+                    status,
+                    client.getDirectory(),
+                    hotShardIds,
+                    run.faults());
             for (Role role : List.of(Role.HOT_LEADER, Role.HOT_FOLLOWER, Role.RELAY)) {
                 context.logEvent(role + ": "
                         + layout.listHosts(role).stream()
@@ -212,8 +217,8 @@ final class RunCoordinator {
         Set<Integer> hostIndexes =
                 barriers.passBarrier(Barrier.createTrafficStart(run), true).keySet();
         barriers.publishFact(Barrier.JOIN, new Barrier.Position(runIndex, true));
-        int generatorCount = (int)
-                hostIndexes.stream().filter(index -> !context.isServer(index)).count();
+        int generatorCount =
+                (int) hostIndexes.stream().filter(context::isGenerator).count();
         if (generatorCount == 0) {
             throw new IOException("all generators are lost");
         }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The arguments that all hosts of a scenario share. A host's index is its node ID, and the generators follow the nodes.
+ * The arguments that all hosts of a scenario share. A host's index is its node ID, and the generators and then the consumers follow the nodes.
  *
  * @param clusterDirectory the output of 'init'
  * @param shardCount the cluster's initial shard count
@@ -26,6 +26,7 @@ public record ScenarioContext(
         ClusterFile cluster,
         int shardCount,
         List<String> generatorHosts,
+        List<String> consumerHosts,
         InetSocketAddress coordinatorAddress,
         Path dataDirectory,
         Path outputDirectory,
@@ -37,7 +38,15 @@ public record ScenarioContext(
     }
 
     int getHostCount() {
+        return getFirstConsumerIndex() + consumerHosts.size();
+    }
+
+    int getFirstConsumerIndex() {
         return getServerCount() + generatorHosts.size();
+    }
+
+    boolean isGenerator(int hostIndex) {
+        return !isServer(hostIndex) && hostIndex < getFirstConsumerIndex();
     }
 
     boolean isServer(int hostIndex) {
@@ -45,6 +54,9 @@ public record ScenarioContext(
     }
 
     String getHostName(int hostIndex) {
+        if (hostIndex >= getFirstConsumerIndex()) {
+            return consumerHosts.get(hostIndex - getFirstConsumerIndex());
+        }
         return isServer(hostIndex)
                 ? Addresses.parseAddress(cluster.getNode(hostIndex).address()).getHostString()
                 : generatorHosts.get(hostIndex - getServerCount());
@@ -58,8 +70,8 @@ public record ScenarioContext(
                                 && host.equals(cluster.getNode(index).address())))
                 .toArray();
         if (indexes.length != 1) {
-            throw new IllegalArgumentException(
-                    "host=" + host + " matches " + indexes.length + " of the servers and generators; expected 1");
+            throw new IllegalArgumentException("host=" + host + " matches " + indexes.length
+                    + " of the servers, generators and consumers; expected 1");
         }
         return indexes[0];
     }

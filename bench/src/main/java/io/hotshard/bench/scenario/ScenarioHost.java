@@ -68,7 +68,7 @@ public final class ScenarioHost {
                 Layout layout = prepareRun(run);
                 consumers.startConsumers(layout, hostIndex);
                 barriers.awaitFact(Barrier.createTrafficStart(run));
-                if (!context.isServer(hostIndex)) {
+                if (context.isGenerator(hostIndex)) {
                     latenciesMs = process.runGenerator(run);
                 } else if (applyOwnFault(run, layout) == ScheduledFault.Action.DESTROY) {
                     return null;

@@ -47,7 +47,7 @@ class ScenarioCommandTest {
         List<Future<Integer>> exitCodes = runScenario(0);
 
         assertEquals(
-                List.of(0, 0, 0, 0, BenchCommand.INVALID_RUN_EXIT_CODE),
+                List.of(0, 0, 0, 0, 0, BenchCommand.INVALID_RUN_EXIT_CODE),
                 exitCodes.stream().map(Future::resultNow).toList());
         JsonNode run = readOutput("scenario.json").at("/runs/0");
         assertEquals("PASSED", run.path("audit").asText());
@@ -57,7 +57,7 @@ class ScenarioCommandTest {
                 run.at("/figures/PAID_P99_RATIO").asDouble(),
                 1e-6);
         assertEquals(
-                List.of("GENERATOR", "HOT_FOLLOWER", "HOT_FOLLOWER", "HOT_LEADER"),
+                List.of("CONSUMER", "GENERATOR", "HOT_FOLLOWER", "HOT_FOLLOWER", "HOT_LEADER"),
                 run.path("machines").findValuesAsText("role").stream().sorted().toList());
         assertTrue(run.at("/machines/3/latenciesMs/paidP99").asDouble() > 0, "the generator's latency");
         assertTrue(run.at("/machines/3/usage/busyCores").asDouble() > 0, "the generator's CPU usage");
@@ -109,7 +109,7 @@ class ScenarioCommandTest {
         List<String> hosts = new ArrayList<>(List.of(selectedHosts));
         if (hosts.isEmpty()) {
             cluster.nodes().forEach(node -> hosts.add(node.address()));
-            hosts.add("generator");
+            hosts.addAll(List.of("generator", "consumer"));
         }
         hosts.add(coordinator);
         List<String> arguments = List.of(
@@ -117,6 +117,7 @@ class ScenarioCommandTest {
                         .toString(),
                 "--directory=" + directory.resolve("cluster"),
                 "--generator-hosts=generator",
+                "--consumer-hosts=consumer",
                 "--coordinator=" + coordinator,
                 "--output-directory=" + directory.resolve("output"),
                 "--launcher="

@@ -93,6 +93,7 @@ class BarrierServerTest {
                         List.of(new ClusterFile.Node(0, address, "http://" + address, null, null))),
                 1,
                 List.of("first", "second"),
+                List.of(),
                 Addresses.parseAddress(address),
                 unused,
                 unused,

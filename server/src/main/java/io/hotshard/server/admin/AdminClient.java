@@ -107,6 +107,11 @@ public final class AdminClient {
         return surveyor.surveyResponsiveNodes().state();
     }
 
+    /** Returns a cheaper replacement of {@link #getClusterState} for a long-running process. Its states can be seconds old. */
+    public StatePoller createStatePoller() {
+        return surveyor.createStatePoller();
+    }
+
     /** Returns the schemas that can have written the rows of any replica whose node answers. */
     public SchemaLineage fetchShardLineage() throws IOException {
         return surveyor.surveyResponsiveNodes().reports().values().stream()

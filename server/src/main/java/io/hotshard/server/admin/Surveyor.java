@@ -143,6 +143,26 @@ final class Surveyor {
         return status;
     }
 
+    StatePoller createStatePoller() {
+        return new StatePoller(new StatePoller.Source() {
+            @Override
+            public ClusterState surveyState() throws IOException {
+                return surveyResponsiveNodes().state();
+            }
+
+            @Override
+            public ClusterState fetchState(int nodeId) throws IOException {
+                ClusterState state = Surveyor.this.fetchState(nodeId);
+                adoptNodes(state);
+                return state;
+            }
+        });
+    }
+
+    private ClusterState fetchState(int nodeId) throws IOException {
+        return ClusterState.EMPTY.applyDelta(StateDelta.decodeBytes(fetchBody(nodeId, AdminPaths.CLUSTER_STATE)));
+    }
+
     Verdict getVerdict(NodeRecord node) throws IOException {
         return MAPPER.readValue(
                 http.sendGet(convertNode(node), AdminPaths.VERDICT).requireOk().body(), Verdict.class);
@@ -234,8 +254,7 @@ final class Surveyor {
                 .toList();
         for (NodeStatus report : newestFirst) {
             try {
-                return ClusterState.EMPTY.applyDelta(
-                        StateDelta.decodeBytes(fetchBody(report.nodeId(), AdminPaths.CLUSTER_STATE)));
+                return fetchState(report.nodeId());
             } catch (IOException e) {
                 lastError = e;
             }

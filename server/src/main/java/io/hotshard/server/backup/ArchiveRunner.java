@@ -6,6 +6,8 @@ import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.cluster.backup.TaskRunner;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.StatePoller;
 import io.hotshard.server.deploy.ApplicationArchive;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -41,9 +43,11 @@ public final class ArchiveRunner {
 
     public ArchiveRunner(ClusterFile cluster, ObjectStore store, ArchiveOptions options) throws IOException {
         this.options = options;
+        AdminClient admin = new AdminClient(cluster);
+        StatePoller statePoller = admin.createStatePoller();
         this.resources = new ArchiveWorker.Resources(
-                new HttpBackupEnvironment(cluster, LOG_READ_TIMEOUT),
-                new HttpBackupEnvironment(cluster),
+                new HttpBackupEnvironment(cluster, admin, statePoller, LOG_READ_TIMEOUT),
+                new HttpBackupEnvironment(cluster, admin, statePoller, BackupRoute.REPLY_TIMEOUT),
                 () -> ApplicationArchive.fetchFiles(cluster),
                 System::currentTimeMillis);
         // A wrong cluster file must not claim the archive.

@@ -12,30 +12,36 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.admin.StatePoller;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches a running cluster through the {@link BackupRoute} of its nodes. */
 public final class HttpBackupEnvironment implements BackupEnvironment {
     private final AdminClient admin;
     private final NodeHttpClient http;
+    private final @Nullable StatePoller statePoller;
 
     public HttpBackupEnvironment(ClusterFile cluster) {
-        this(cluster, BackupRoute.REPLY_TIMEOUT);
+        this(cluster, new AdminClient(cluster), null, BackupRoute.REPLY_TIMEOUT);
     }
 
-    HttpBackupEnvironment(ClusterFile cluster, Duration replyTimeout) {
-        this.admin = new AdminClient(cluster);
+    /** statePoller must be of admin, which learns new nodes from it. If it is null, each state needs a survey of all nodes. */
+    HttpBackupEnvironment(
+            ClusterFile cluster, AdminClient admin, @Nullable StatePoller statePoller, Duration replyTimeout) {
+        this.admin = admin;
+        this.statePoller = statePoller;
         this.http = new NodeHttpClient(cluster, cluster.getPrivilegedToken(), replyTimeout);
     }
 
     @Override
     public ClusterState fetchState() throws IOException {
-        return admin.getClusterState();
+        return statePoller == null ? admin.getClusterState() : statePoller.pollState();
     }
 
     @Override
