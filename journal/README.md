@@ -146,6 +146,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The slow seconds of `churn`](measurements/tail-latency.md)
 - [HTTP, clients, loading, export and cancellation](measurements/tasks.md)
 - [One shard's highest rate](measurements/throughput.md)
+- [Tokens, Kafka, the recipes and wrong clocks](measurements/tokens-kafka-recipes-and-clocks.md)
 - [The tour day](measurements/tour-day.md)
 
 ## Bugs
