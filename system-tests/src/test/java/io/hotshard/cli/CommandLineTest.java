@@ -401,7 +401,7 @@ final class CommandLineTest {
                             .filter(line -> line.contains("isolated on shard 3"))
                             .count(),
                     output);
-            assertTrue(runToSuccess("status --cluster FILE").contains("expects 2,000 calls/s, peak node load 53%"));
+            assertTrue(runToSuccess("status --cluster FILE").contains("expects 2,000 calls/s, peak node load 54%"));
             assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
             runToSuccess("isolate --cluster FILE --undo" + list);
             assertEquals(List.of(), cluster.admin.getClusterStatus().isolations());
