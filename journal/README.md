@@ -77,6 +77,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Outcomes of refusals, and the cancellation of requests](design/request-cancellation.md)
 - [Request identity from bytes](design/request-identity.md)
 - [Request results](design/request-results.md)
+- [Restarting a node during a zone's outage](design/restarts-during-an-outage.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [The row store](design/row-store.md)
 - [The first seconds of a sale on real servers](design/sale-start.md)

@@ -20,6 +20,9 @@ within its first two seconds. It does not do so later, since the first node to f
 **Not reproduced on real processes.** With four nodes at 20,000 purchases/s, leadership returned only after the sale, also on b781a51f.
 
 **One cause,** which the simulator shows: a shard counted as quiet after 250 ms with few batches, so one stall of a hot shard sent it back. Now its call rate, which
-decays over several seconds, must be low too. Whether catching up also raises the p99 at the full rate is unknown.
+decays over several seconds, must be low too.
+
+**At the full rate** it did not recur at e7c4d748, in one audited run of `scripts/benchmark churn --fault partition --set fault.pauseMs=5000` on 32 cores. The
+paid p99 was 336 ms in the second of the partition's start. In the five seconds after its end it was 29 to 88 ms, against 21 to 57 before the fault.
 
 **Tests.** `DeferredFollowerTest.defersNoSuccessorBehindLastResort`, and in `LeaderThreadTest`: `leavesSuccessorThatIsWarmingUp` and `returnsNoHotShardToPreferredLeaderDuringShortStall`.
