@@ -420,7 +420,7 @@ final class Leader {
             int linkCount = links.flushLinks(nowNs);
             int newCallCount = cycle.recordFlush(
                     executor.getParkedCallCount(),
-                    sharesRelays || network.isCongested(),
+                    (sharesRelays && linkCount > 0) || network.isCongested(),
                     pipeline.getBaseIntervalNs(),
                     nowNs);
             pipeline.recordFlush(cycle.isActive() ? linkCount : 0, newCallCount);
