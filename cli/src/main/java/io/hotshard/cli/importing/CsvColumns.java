@@ -27,7 +27,7 @@ final class CsvColumns {
     private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\s_-]");
     private static final Pattern DECIMAL = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][-+]?[0-9]+)?");
     private static final Pattern POSTGRESQL_BYTES = Pattern.compile("\\\\x(?:[0-9a-fA-F]{2})*+");
-    private static final Pattern POSTGRESQL_NUMBERS = Pattern.compile("\\{[-+0-9.eE, ]*}");
+    private static final String NUMBER_LIST_SYMBOLS = "-+.eE, ";
     private static final JsonMapper MAPPER = StrictJson.createMapperBuilder().build();
     private static final int MAX_QUOTED_CHARS = 80;
 
@@ -88,7 +88,7 @@ final class CsvColumns {
     }
 
     byte[] formatJson(Row row) {
-        StringBuilder json = new StringBuilder(128).append('{');
+        StringBuilder json = new StringBuilder(256).append('{');
         for (int index = 0; index < Math.max(columns.size(), row.cells().size()); index++) {
             ValueSchema field = index < columns.size() ? columns.get(index).field() : null;
             String cell = index < row.cells().size() ? row.cells().get(index) : null;
@@ -161,9 +161,22 @@ final class CsvColumns {
                         : text);
     }
 
+    /** A list of numbers cannot set other fields, so it is not parsed twice. */
     private static String formatArray(String text) {
-        return formatNestedJson(
-                POSTGRESQL_NUMBERS.matcher(text).matches() ? "[" + text.substring(1, text.length() - 1) + "]" : text);
+        return isNumberList(text, '{', '}') || isNumberList(text, '[', ']')
+                ? "[" + text.substring(1, text.length() - 1) + "]"
+                : formatNestedJson(text);
+    }
+
+    private static boolean isNumberList(String text, char opening, char closing) {
+        int lastIndex = text.length() - 1;
+        for (int index = 1; index < lastIndex; index++) {
+            char character = text.charAt(index);
+            if ((character < '0' || character > '9') && NUMBER_LIST_SYMBOLS.indexOf(character) < 0) {
+                return false;
+            }
+        }
+        return text.charAt(0) == opening && text.charAt(lastIndex) == closing;
     }
 
     /** text must be exactly one JSON value, or it could set other fields. */

@@ -14,10 +14,17 @@ final class OpaqueIds {
 
     /** Returns 0 for any text that formatId cannot produce, so that a function treats it as an unknown ID. */
     static long parseId(String text) {
-        if (text.length() != DIGIT_COUNT || !text.chars().allMatch(HexFormat::isHexDigit)) {
+        if (text.length() != DIGIT_COUNT) {
             return 0;
         }
-        long id = HexFormat.fromHexDigitsToLong(text);
-        return formatId(id).equals(text) ? id : 0;
+        long id = 0;
+        for (int index = 0; index < DIGIT_COUNT; index++) {
+            char digit = text.charAt(index);
+            if (!HexFormat.isHexDigit(digit) || (digit >= 'A' && digit <= 'F')) {
+                return 0;
+            }
+            id = id << 4 | HexFormat.fromHexDigit(digit);
+        }
+        return id;
     }
 }
