@@ -15,8 +15,14 @@ with its range. A repeated command needs none.
 - A step fails if the partition has rows of a table that a rollback has removed.
 
 ## The bound on deleted values
-`ErasureTest` searches the nodes' files, and `SystemFunctionsTest` the archive's objects. Results and archives have bounds in time. Checkpoints and the
-log have one only in logged bytes, because nothing but the log's growth starts a checkpoint or ends a segment. Recycled segments have none.
+`ErasureTest` searches the nodes' files, and `SystemFunctionsTest` the archive's objects. At first, checkpoints and the log had a bound only in logged bytes,
+so a shard without writes kept deleted values for ever.
 
-A bound in time needs three changes in storage, none of which is built: a checkpoint that is due by age, a segment that ends early, and deleting
-instead of recycling a segment that contains an erasure. The age must survive restarts.
+Now each replica ends its last segment once a day, and takes a checkpoint if it has applied anything since the last (`LogAgeLimit`). That covers every deletion, also a function's,
+and needs no stored state. The replicas' intervals differ by up to a third, as their checkpoints' sizes do.
+
+| Alternative | Why not |
+|---|---|
+| A marker that `delete-partition` logs | Functions also delete, and the shards that have borrowed the row would not get it |
+| An age that survives restarts | After a long outage, all replicas would take a checkpoint at once |
+| Never reusing a segment's file | Prewritten files make the log's fsync up to three times faster. So a reused file can still hold old bytes beyond its records, as freed disk blocks can. |

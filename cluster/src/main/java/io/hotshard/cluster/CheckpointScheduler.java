@@ -39,6 +39,7 @@ final class CheckpointScheduler {
     private final DiskBudget budget;
     private final DiskMonitor disk;
     private final LogActivity activity;
+    private final LogAgeLimit ageLimit;
     private boolean hasPermit;
     private @Nullable IncrementPlanner planner;
     private long planDeadlineNs;
@@ -66,6 +67,7 @@ final class CheckpointScheduler {
         this.store = store;
         this.minIntervalBytes = minIntervalBytes;
         this.intervalFactor = intervalFactor;
+        this.ageLimit = new LogAgeLimit(log);
         this.budget = budget;
         this.disk = disk;
         this.activity = new LogActivity(log);
@@ -89,6 +91,9 @@ final class CheckpointScheduler {
         if (hasFiles && nowNs >= nextCleanupNs) {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
+            if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
+                ageLimit.poll(nowNs, (long) (disk.getMaxLogAgeMs() / intervalFactor));
+            }
         }
         boolean isRunning = store.isCheckpointInProgress()
                 || (hasFiles && nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition, nowNs));
@@ -265,7 +270,12 @@ final class CheckpointScheduler {
         long minBytes = Math.min(minIntervalBytes, log.getSegmentBytes());
         long appliedBytes = log.getBytesAfter(checkpointIndex) - log.getBytesAfter(appliedIndex);
         long removedBytes = store.getSizes().removedRowBytes();
-        return (disk.isFull() && appliedBytes + removedBytes >= minBytes)
+        // Age alone must not make a checkpoint overdue, for which a full disk deletes the previous one.
+        boolean isTooOld = ageLimit.isCheckpointDue(checkpointIndex, appliedIndex)
+                && !disk.isFull()
+                && disk.getMissingCheckpointBytes() <= 0;
+        return isTooOld
+                || (disk.isFull() && appliedBytes + removedBytes >= minBytes)
                 || removedBytes >= intervalFactor * Math.max(minBytes, rowIntervalBytes)
                 || appliedBytes >= intervalFactor * Math.max(minIntervalBytes, rowIntervalBytes);
     }

@@ -97,6 +97,10 @@ final class DiskMonitor implements TransferAdmission {
         wallClock = newWallClock;
     }
 
+    long getMaxLogAgeMs() {
+        return retention.maxLogAgeMs();
+    }
+
     void poll(long timeNs) {
         nowNs = timeNs;
         if (nowNs >= nextClaimNs || isMeasurementDue()) {

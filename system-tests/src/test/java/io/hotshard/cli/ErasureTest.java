@@ -113,6 +113,26 @@ final class ErasureTest {
         }
     }
 
+    @Test
+    void removesADeletedValueFromAnIdleShardAfterMaxLogAge() throws Exception {
+        Map<String, Long> settings = Map.of("maxLogAgeMs", 1_000L, "logSegmentBytes", SEGMENT_BYTES);
+        Path jar = new CounterJar(SOURCE).buildJar(directory);
+        try (TestCluster cluster =
+                new TestCluster(directory.resolve("cluster"), 3, Transport.PLAINTEXT, settings, jar)) {
+            cluster.startAllNodes();
+            putFan(ERASED_VALUE, 0);
+            waitUntil("the row is compacted", () -> findFileKinds().containsAll(Set.of("rows", "retained")));
+
+            runCommand("delete-partition", "fan:1");
+            runCommand("settings", "set", "changeRetentionMs=1000");
+            runCommand("settings", "set", "resultRetentionMs=1000");
+
+            waitUntil(
+                    "only recycled log files have the value",
+                    () -> Set.of("log").containsAll(findFileKinds()));
+        }
+    }
+
     private void fillLog(String name) {
         for (long byteCount = 0; byteCount < LOG_BOUND_BYTES; byteCount += PADDING_BYTES) {
             putFan(name, PADDING_BYTES);

@@ -153,6 +153,8 @@ public record NodeConfig(
                 (int) getSetting(Setting.BATCH_INTERVAL_US),
                 getIntSetting(Setting.HOT_BORROWER_ROWS_PER_SECOND),
                 new ChangeRetention(
-                        getSetting(Setting.CHANGE_RETENTION_MS), getSetting(Setting.CHANGE_RETENTION_BYTES)));
+                        getSetting(Setting.CHANGE_RETENTION_MS),
+                        getSetting(Setting.CHANGE_RETENTION_BYTES),
+                        getSetting(Setting.MAX_LOG_AGE_MS)));
     }
 }

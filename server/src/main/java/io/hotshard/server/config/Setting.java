@@ -32,6 +32,7 @@ public enum Setting {
             "minCheckpointIntervalBytes", 1 << 16, Long.MAX_VALUE, fromShard(ShardOptions::minCheckpointIntervalBytes)),
     CHANGE_RETENTION_MS("changeRetentionMs", 0, 1L << 40, ChangeRetention.DEFAULT::durationMs),
     CHANGE_RETENTION_BYTES("changeRetentionBytes", 0, Long.MAX_VALUE, ChangeRetention.DEFAULT::maxNodeBytes),
+    MAX_LOG_AGE_MS("maxLogAgeMs", 1_000, 1L << 40, ChangeRetention.DEFAULT::maxLogAgeMs),
     BATCH_INTERVAL_US("batchIntervalUs", 0, 8_000, fromShard(ShardOptions::batchIntervalUs)),
     CONTROL_POLL_INTERVAL_MS("controlPollIntervalMs", 50, 2_000, fromControl(ControlOptions::pollIntervalMs)),
     ARBITER_DELAY_MS("arbiterDelayMs", 0, 1L << 40, fromControl(ControlOptions::arbiterDelayMs)),

@@ -316,6 +316,14 @@ public final class SegmentedLog implements Log, AutoCloseable {
         }
     }
 
+    /** Starts a new segment if the last one has entries, so that later ones do not keep those from being compacted. */
+    public void endSegment() {
+        if (getLastSegment().getLastIndex() >= getLastSegment().getFirstIndex()) {
+            queueNewSegment();
+            flush();
+        }
+    }
+
     /** Keeps {@link #compactPrefix} from removing the entries after entryIndex, until the next call. */
     public void retainEntriesAfter(long entryIndex) {
         maxCompactionIndex = entryIndex;
