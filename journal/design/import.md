@@ -38,6 +38,18 @@ All on four cores of a shared machine, which the command and the nodes divided, 
 The command took half its 16 s of CPU time to parse and encode, about 2.7 µs a row, and a fifth to compile. No method had over 6%. So 150 MB/s needs
 about three cores for parsing.
 
+Once compiled, one thread converted `import.sh`'s orders at these rates, in three alternating runs. The changes were to parse a CSV array of numbers once instead of twice, and an opaque ID in one pass.
+
+| CPU time per row, in ns | Reading, which is serial | Converting, before | Converting, after |
+|---|---|---|---|
+| JSON Lines, 149 bytes | 67 to 88 | 1,171; 1,189; 1,310 | 892; 897; 935 |
+| CSV, 65 bytes | 190 to 339 | 1,663; 1,877; 2,943 | 1,237; 1,650; 1,748 |
+
+So a row costs about the same in both formats, and CSV's rate in bytes is lower mostly because its rows are shorter: 150 MB/s of it are 2.3 million rows/s.
+
+`bench/tasks/migration.sh` imported 2 million fans with string keys in 10.7 s and 5 million orders in 24.4 s, with three replicas and the command on three cores, just after a deploy. It then found every
+fan by e-mail address during a sale of 58,824 seats, in 10.1 s. Both exports equalled the inputs.
+
 Of 108 rewritten forms of two samples, two gave other rows without an error. With a space after each delimiter, strings and keys kept it; such files are now trimmed.
 With every cell quoted, an optional string is empty instead of null, which is PostgreSQL's rule and stays. A file from PostgreSQL 15's `COPY`, with
 NULL, empty strings, line breaks, `NaN` and the lowest `bigint`, gave its rows.

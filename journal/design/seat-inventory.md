@@ -58,3 +58,8 @@ A later layout kept the runs of one or two seats in the event row. It gained und
 ## Refunds cannot overflow
 A refund into a full wallet would have to fail or lose money. Instead a wallet counts its unrefunded payments, and
 deposits are refused if the balance plus that count would overflow. This costs one varint per wallet.
+
+## Use by other applications
+
+`Seats` offers the inventory's tables, its four functions without payments, and three methods. An application copies the classes into its jar, so a Hotshard upgrade does not change its schema.
+The table IDs are fixed: choosing them would put a lookup in every access of the hot path. `examples/numbered-seats` uses it, and is the application of `bench/tasks/migration.sh`.

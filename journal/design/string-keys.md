@@ -54,6 +54,9 @@ These figures are from four cores of a shared 32-core machine with a load averag
 such a `put`. The key's own code explains about 120 ns. A `UUID` key, which has no digest, shows that 16 random key bytes cost about 80 ns more than 8. The `put` also looks its row up twice. A
 `put` that follows a `get` reuses the digest, and could skip that lookup too; that is not built.
 
+Three later runs gave 210 to 341 ns for a `get`, and 364 to 431 for a `put`. The digest's 77 ns and the 80 of the longer key leave about 40 for everything else, so only a faster hash could meet the target for a `get`. That would let users
+choose colliding keys. A blind `put` must also look its row up before it writes, to refuse a collision. Nothing was changed.
+
 Integer tables have one more constant test for each access. `scripts/benchmark-executor` could not resolve 2% on these cores. The leader's CPU time per call, against the commit before the change:
 
 | Mix | Ratio in each alternating run | Median |

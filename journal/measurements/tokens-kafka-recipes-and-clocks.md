@@ -34,6 +34,11 @@ Remembering every secret of a connection would also close the stream. But `token
 
 - In both runs that killed the only broker, the topics stayed incomplete. In the one with logs, the restarted tasks waited inside Kafka Connect for the end of its
   offsets topic, before the connector's `start`. That suggests a transaction that hung in the broker, but the cause was not established.
-- `archive status` lists a deploy at the wrong time if the clocks were wrong then, so a cut at that time can have the deploy's writes.
 - Binary frames and relays were only read, beside `AccessTest`. TLS, several Kafka workers and a wrong clock on the archive's worker were not run.
-- By reading: a node that has missed a deploy answers a limited token's binary call of a new function with `PERMISSION_DENIED`, which clients do not retry.
+
+## Fixed later
+
+| Defect | Fix | Test |
+|---|---|---|
+| `archive status` listed a deploy at the wrong time if the clocks were wrong then, so a cut at that time could have the deploy's writes | A deploy's time follows the same boundaries as a cut: it is raised to those of earlier reversals, and lowered to those of later ones | `ArchiveScenarioTest` |
+| A node that had missed a deploy answered a limited token's call of a new function, or its read of a new table, with `PERMISSION_DENIED`, which clients do not retry | The node marks the call as unchecked. A shard that knows the function answers `UNAVAILABLE`, and otherwise still `PERMISSION_DENIED`. An unknown table gets `UNAVAILABLE`. | `AccessTest` |

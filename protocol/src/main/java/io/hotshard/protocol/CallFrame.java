@@ -65,6 +65,12 @@ public final class CallFrame {
     /** Names no function. It replaces that of a call which the caller's token does not allow. */
     public static final int DENIED_FUNCTION_ID = 5;
 
+    /**
+     * Names no function. It replaces that of a call which a node could not check against the caller's token, since it knows no
+     * such function. The original ID is then the low half of the request ID.
+     */
+    public static final int UNCHECKED_FUNCTION_ID = 6;
+
     /** With a high half of 0, the request ID of a read that polls for a watch. Relays pace such reads. */
     public static final long POLL_REQUEST_ID_LOW = 1;
 
@@ -295,6 +301,15 @@ public final class CallFrame {
     /** Changes the current call, in the frame's array, to one that a shard answers with PERMISSION_DENIED. */
     public void denyCall() {
         INT.set(frame, callOffset + FUNCTION_ID_OFFSET, DENIED_FUNCTION_ID);
+    }
+
+    /** Changes the current call, in the frame's array, to one of {@link #UNCHECKED_FUNCTION_ID}. */
+    public void markCallUnchecked() {
+        long originalId = getFunctionId();
+        INT.set(frame, callOffset + FUNCTION_ID_OFFSET, UNCHECKED_FUNCTION_ID);
+        // A high half of 0 would let a relay merge the call as a read.
+        LONG.set(frame, callOffset + REQUEST_ID_OFFSET, -1L);
+        LONG.set(frame, callOffset + REQUEST_ID_OFFSET + Long.BYTES, originalId);
     }
 
     public boolean hasNextCall() {

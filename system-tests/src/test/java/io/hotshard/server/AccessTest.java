@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -30,7 +32,9 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.server.access.FrameFilter;
 import io.hotshard.server.access.Scope;
+import io.hotshard.server.access.Token;
 import io.hotshard.server.access.TokenManager;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
@@ -102,6 +106,28 @@ final class AccessTest {
     @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void givesARetryableErrorThroughANodeThatHasMissedADeploy() throws IOException {
+        Catalog outdatedCatalog = new Catalog(new Application() {
+            @Override
+            public List<Table<?>> getTables() {
+                return List.of();
+            }
+
+            @Override
+            public List<TransactionFunction<?, ?>> getFunctions() {
+                return List.of();
+            }
+        });
+        FrameFilter filter = new FrameFilter(Token.createUnlisted("reads", Scope.READ), () -> outdatedCatalog, _ -> {});
+        byte[] newCall = filter.filterFrame(createCall(0, Functions.GET_WALLET, new WalletRequest(1)));
+        byte[] unknownCall = filter.filterFrame(createCall(0, DirectoryShard.READ_SNAPSHOT, new Empty()));
+
+        assertEquals(ErrorCode.UNAVAILABLE, sendThroughRelay(cluster.file.token(), newCall));
+        assertEquals(ErrorCode.PERMISSION_DENIED, sendThroughRelay(cluster.file.token(), unknownCall));
+        assertEquals(ErrorCode.UNAVAILABLE, sendFrame(ordersSecret, createExport(0, Table.MAX_ID)));
     }
 
     @Test

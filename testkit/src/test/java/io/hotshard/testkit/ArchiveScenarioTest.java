@@ -140,6 +140,31 @@ final class ArchiveScenarioTest {
         assertEquals(startMs, getOnlyInterval().startMs());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, -3_600_000})
+    void listsADeployUnderWrongClocksAtTheLastTimeWithoutIt(long offsetMs) throws IOException {
+        startWorkers();
+        archiveIncrements(2);
+        setNodeClockOffset(offsetMs);
+        for (int count = 0; count < 12; count++) {
+            archiveAllSlices();
+        }
+        deployJar(1, 1, HOME, OWNER, THIRD);
+        archiveIncrements(offsetMs > 0 ? 2 : 0);
+        archiveAllSlices();
+        setNodeClockOffset(0);
+        archiveAllSlices();
+        archiveAllSlices();
+        archiveIncrements(10);
+
+        long deployMs = archive.readStatus().deploys().getFirst().timeMs();
+
+        assertCounts(2, deployMs);
+        assertEquals(0, readJar(deployMs));
+        // The shards correct their times at different moments.
+        assertEquals(1, readJar(deployMs + 1000));
+    }
+
     @Test
     void endsAtTheSlowestWorker() throws IOException {
         startWorkers();

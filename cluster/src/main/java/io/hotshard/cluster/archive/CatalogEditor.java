@@ -59,6 +59,12 @@ final class CatalogEditor {
         deployMsByVersion.merge(version, timeMs, Math::min);
     }
 
+    /** Records that every cut after timeMs has the versions through lastVersion, whose batches can have had later times. */
+    void limitDeployTimes(long lastVersion, long timeMs) {
+        deployMsByVersion.replaceAll(
+                (version, deployMs) -> version <= lastVersion ? Math.min(deployMs, timeMs) : deployMs);
+    }
+
     void recordAbandonment(int shardId, long timeMs) {
         abandonedMsByShardId.putIfAbsent((long) shardId, timeMs);
     }

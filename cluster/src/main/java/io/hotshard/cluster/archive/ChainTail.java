@@ -233,13 +233,13 @@ final class ChainTail implements AutoCloseable {
     private void applyBatch(SystemBatch batch) {
         BatchFormat.applyBatch(batch.effects(), new RowStoreSink(systemRows));
         BatchCounters next = batch.summary().getCounters();
-        if (next.catalogVersion() != counters.catalogVersion()) {
-            catalog.recordDeploy(next.catalogVersion(), next.timeMs());
-        }
         catalog.recordUses(batch.dependenciesByShardId().keySet(), next.timeMs());
         position = batch.summary().getPosition(position);
         if ((next.timeMs() < counters.timeMs() && !endsWithReversal()) || isFarBehind(next.timeMs())) {
             recordReversal(next.timeMs());
+        }
+        if (next.catalogVersion() != counters.catalogVersion()) {
+            catalog.recordDeploy(next.catalogVersion(), TimeReversal.raiseTime(timeReversals, index, next.timeMs()));
         }
         counters = next;
         throughMs = next.timeMs();
@@ -258,6 +258,8 @@ final class ChainTail implements AutoCloseable {
 
     private void recordReversal(long toMs) {
         timeReversals.add(TimeReversal.classifyReversal(index, throughMs, toMs, wallTimeMs.getAsLong()));
+        catalog.limitDeployTimes(
+                counters.catalogVersion(), timeReversals.getLast().boundaryMs());
     }
 
     private boolean endsWithReversal() {

@@ -71,7 +71,11 @@ final class CallDecoder {
             return deferRefusal(catalog, call, frame, ErrorCode.PERMISSION_DENIED, message);
         }
         if (function == null || function.isInternal() || call.hasFlag(CallFlags.LOOKUP)) {
-            if (call.getFunctionId() == CallFrame.DENIED_FUNCTION_ID) {
+            boolean isUnchecked = call.getFunctionId() == CallFrame.UNCHECKED_FUNCTION_ID;
+            if (isUnchecked && catalog.findSignature((int) call.requestIdLow) != null) {
+                return refuseCall(call, ErrorCode.UNAVAILABLE, "the client's node has yet to get this function");
+            }
+            if (isUnchecked || call.getFunctionId() == CallFrame.DENIED_FUNCTION_ID) {
                 return refuseCall(call, ErrorCode.PERMISSION_DENIED, "the token does not allow this function");
             }
             String message = "no function has functionId=" + call.getFunctionId();

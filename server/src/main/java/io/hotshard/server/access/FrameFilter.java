@@ -3,6 +3,7 @@ package io.hotshard.server.access;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.Table;
 import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
@@ -12,6 +13,9 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.feed.ChangeMessage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,10 +46,8 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
                     ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "this node has yet to get the application");
         } else if (type == FrameType.CALLS) {
             denyCalls(new CallFrame(frame), catalog);
-        } else if (!allowsTables(frame, catalog)) {
-            String message =
-                    String.valueOf(token.createDenial("reading these rows").getMessage());
-            refusal = new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, message);
+        } else {
+            refusal = checkTables(frame, catalog);
         }
         if (refusal == null) {
             return frame;
@@ -58,7 +60,13 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
     private void denyCalls(CallFrame calls, Catalog catalog) {
         while (calls.hasNextCall()) {
             calls.readNextCall();
-            if (!allowsCall(calls.getFunctionId(), catalog)) {
+            if (allowsCall(calls.getFunctionId(), catalog)) {
+                continue;
+            }
+            if (catalog.findSignature(calls.getFunctionId()) == null) {
+                // This node can have missed the function's deploy, which only the shard knows.
+                calls.markCallUnchecked();
+            } else {
                 calls.denyCall();
             }
         }
@@ -74,16 +82,35 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
                 || (functionId == CallFrame.CONFIRM_EXPIRY_FUNCTION_ID && token.scope() == Scope.WRITE);
     }
 
-    private boolean allowsTables(byte[] frame, Catalog catalog) {
-        if (!token.allowsExports() || token.allowsAllTables()) {
-            return token.allowsExports();
+    /** Returns null if the token allows all tables of frame. */
+    private @Nullable CallError checkTables(byte[] frame, Catalog catalog) {
+        if (token.allowsAllTables()) {
+            return null;
         }
-        IntStream tableIds = Frames.getType(frame) == FrameType.EXPORT
+        int[] tableIds = token.allowsExports() ? listTableIds(frame).toArray() : new int[0];
+        List<Table<?>> knownTables = IntStream.of(tableIds)
+                .<Table<?>>mapToObj(catalog::findTable)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!token.allowsExports() || !knownTables.stream().allMatch(table -> token.allowsTable(table.getName()))) {
+            String message =
+                    String.valueOf(token.createDenial("reading these rows").getMessage());
+            return new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, message);
+        }
+        // This node can have missed the table's deploy.
+        return knownTables.size() < tableIds.length
+                ? new CallError(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "this node's application lacks one of tableIds=" + Arrays.toString(tableIds))
+                : null;
+    }
+
+    private static IntStream listTableIds(byte[] frame) {
+        return Frames.getType(frame) == FrameType.EXPORT
                 ? IntStream.of(ExportFrame.decodeFrame(frame).tableId())
                 : ChangeMessage.decodeFrame(frame) instanceof ChangeMessage.Read read
                         ? read.tableIds().stream()
                         : IntStream.empty();
-        return tableIds.mapToObj(catalog::findTable)
-                .allMatch(table -> table != null && token.allowsTable(table.getName()));
     }
 }
