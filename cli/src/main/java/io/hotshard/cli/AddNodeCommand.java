@@ -33,7 +33,7 @@ final class AddNodeCommand extends PlacementCommand {
             NodeDirectory directory = NodeDirectory.locateInCluster(getClusterDirectory(), nodeId);
             getOutput()
                     .printf(
-                            "Added node %d. Move %s to its host, and run 'hotshard server --config DIRECTORY%s' there.%n",
+                            "Added node %d. Copy %s to its host, and run 'hotshard server --config DIRECTORY%s' there.%n",
                             nodeId, directory.path(), directory.formatServerOptions());
         } else {
             throw new ConfigurationException(

@@ -84,7 +84,8 @@ final class InitCommand extends BaseCommand {
         getOutput()
                 .println(
                         sharedConfig
-                                ? "Give all hosts this directory, run 'hotshard server --config DIRECTORY' on each, and then delete its file first-start:"
+                                ? "Give all hosts this directory, and run 'hotshard server --config DIRECTORY --node-id ID --data-directory VOLUME' on each."
+                                        + " Once all have logged 'Ready for the first start', delete its file first-start:"
                                 : "Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
         for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
             NodeDirectory node = NodeDirectory.locateInCluster(directory, nodeId);

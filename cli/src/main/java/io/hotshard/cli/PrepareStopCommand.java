@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "prepare-stop",
-        description = "Rebuilds the lost replicas that a node's shards need without it, and waits until it can stop.")
+        description = "Rebuilds the lost replicas of a node's shards, so that it can stop during an outage.")
 final class PrepareStopCommand extends ClusterCommand {
     @Option(names = "--node", paramLabel = "ID", required = true, description = "The node that is to stop.")
     private int nodeId;

@@ -21,7 +21,11 @@ final class ServerCommand extends BaseCommand {
 
     private static final String DNS_CACHE_SECONDS = "1";
 
-    @Option(names = "--config", paramLabel = "DIR", required = true, description = "A node directory from 'init'.")
+    @Option(
+            names = "--config",
+            paramLabel = "DIR",
+            required = true,
+            description = "A node's directory from 'init', or the shared one.")
     private Path configPath;
 
     @Option(

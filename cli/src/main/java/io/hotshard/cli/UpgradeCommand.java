@@ -44,7 +44,7 @@ final class UpgradeCommand {
 
         private static String describeNextStep(UpgradeStatus status) {
             if (status.clusterVersion() == status.latestVersion()) {
-                return "No reachable node supports a later one.";
+                return "No upgrade awaits finalization, because no reachable node supports a later version.";
             }
             String obstacle = status.findObstacle();
             return obstacle != null

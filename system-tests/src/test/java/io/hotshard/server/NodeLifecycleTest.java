@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,15 @@ final class NodeLifecycleTest {
                 cluster.getNodeDirectory(1).path().resolve("data"));
         assertStartFails(1, "belongs to another cluster or node");
         assertTrue(Files.exists(cluster.getNodeDirectory(1).getFirstStartMarker()));
+    }
+
+    @Test
+    void givesNoUpgradeAdviceToEmptiedNodeOfNewCluster() throws IOException {
+        cluster.startAllNodes().close();
+        cluster.deleteData(0);
+        cluster.startNode(0);
+        ClusterStatus status = cluster.waitForStatus(next -> !next.shards().isEmpty());
+        assertEquals(Optional.empty(), status.verdict().findUpgradeAdvice());
     }
 
     private void assertStartFails(int nodeId, String expectedText) {

@@ -4,6 +4,7 @@ import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.recovery.DestroyedNodesPlan;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +52,19 @@ public final class RecoveryAdvice {
                 .toList();
         if (nodeIds.isEmpty()
                 || !reportsByNodeId.values().stream().allMatch(NodeStatus::lacksApplication)
+                || reportsByNodeId.values().stream().anyMatch(RecoveryAdvice::excludesLegacyData)
                 || Deployment.findInState(state) != null) {
             return Optional.empty();
         }
         return Optional.of(Verdict.UNFINISHED_UPGRADE + nodeIds
                 + ", even if they are declared destroyed; start them, with an empty data directory if their data is"
                 + " lost, or run 'hotshard remove-node' for each once the directory has a leader");
+    }
+
+    /** Earlier releases' data has version 1 until a finalization, which needs all nodes. */
+    private static boolean excludesLegacyData(NodeStatus report) {
+        ClusterVersions versions = report.clusterVersions();
+        return versions != null && versions.active() > ClusterVersions.V1;
     }
 
     public static List<Integer> listStoppedWitnessNodeIds(

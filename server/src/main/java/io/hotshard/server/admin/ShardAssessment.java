@@ -215,7 +215,7 @@ final class ShardAssessment {
             summary = summary.withProblem(
                     Health.DEGRADED,
                     "arbiters on nodes " + selectNodeIds(replica -> replica.arbiter() && isVoter(replica.nodeId()))
-                            + " vote for nodes " + demotedNodeIds);
+                            + " vote in place of nodes " + demotedNodeIds);
         }
         List<Integer> borrowerShardIds = status.engine().earlyGrants().awaitedShardIds();
         if (!borrowerShardIds.isEmpty()) {

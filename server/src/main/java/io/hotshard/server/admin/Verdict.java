@@ -23,7 +23,7 @@ public record Verdict(Health health, String summary, List<String> problems) {
 
     static final String UNFINISHED_RESTORE = "being restored; if 'hotshard restore' has stopped, run it again";
 
-    static final String UNFINISHED_UPGRADE = "after an upgrade from b3c411d, no function runs without nodes ";
+    static final String UNFINISHED_UPGRADE = "after an upgrade from 0.1.0, no function runs without nodes ";
 
     /** Returns what an upgrade can need besides a recovery. */
     public Optional<String> findUpgradeAdvice() {

@@ -53,7 +53,7 @@ public record NodeDirectory(Path path, @Nullable Integer sharedNodeId) {
         return path.resolve("node.json");
     }
 
-    /** Returns the marker that lets the node create its replicas. The first start deletes it. */
+    /** Returns the marker that lets the node create its replicas. The first start renames it, unless the directory is shared. */
     public Path getFirstStartMarker() {
         return path.resolve("first-start");
     }

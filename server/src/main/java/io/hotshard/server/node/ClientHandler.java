@@ -6,7 +6,7 @@ import io.hotshard.server.access.FrameFilter;
 import io.netty.channel.ChannelHandlerContext;
 import org.jspecify.annotations.Nullable;
 
-/** Serves an authenticated client. */
+/** Passes an authenticated client's frames to the {@link FrameDispatcher}, unless its token's scope forbids them. */
 final class ClientHandler extends FrameHandler {
     private final @Nullable FrameFilter filter;
     private final FrameDispatcher dispatcher;

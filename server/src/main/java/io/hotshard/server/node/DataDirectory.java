@@ -256,7 +256,7 @@ public final class DataDirectory implements AutoCloseable {
             if (!matcher.group(2).equals(expectedOwner)) {
                 throw new ConfigurationException("data directory " + path
                         + " belongs to another cluster or node: it has " + matcher.group(2) + ", not " + expectedOwner
-                        + "; set dataDirectory in node.json to this node's directory, or to an empty one");
+                        + "; give this node its own directory or an empty one, with dataDirectory or --data-directory");
             }
             ownerFile = path.resolve(name);
         }
