@@ -19,6 +19,7 @@ import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
 import io.hotshard.transport.relay.RelayRouter;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -81,11 +82,13 @@ final class ScaleScenario implements AutoCloseable {
     private final SplittableRandom random;
     private final BackgroundMix background;
     private final double[] purchaseRatesByDate;
+    private final int[] recentFanIds;
     private final List<SimulatedClient> saleClients;
     private final List<SimulatedClient> backgroundClients;
     private CallRecorder purchaseRecorder = new CallRecorder(0, 1);
     private CallRecorder backgroundRecorder = new CallRecorder(0, 1);
     private int scheduledRefundCount;
+    private int saleFanCount;
 
     /** With hasThreeZones, the network and the disks are slower, and the sale has its full rate from 300 nodes on. */
     ScaleScenario(long seed, int nodeCount, boolean hasThreeZones) {
@@ -111,6 +114,7 @@ final class ScaleScenario implements AutoCloseable {
                 : IntStream.range(0, TourDates.COUNT)
                         .mapToDouble(tour::getPurchasesPerSecond)
                         .toArray();
+        recentFanIds = new int[IS_RENTED && tour != null && !Boolean.getBoolean("norep") ? (int) Arrays.stream(purchaseRatesByDate).sum() : 0];
         cluster = new SimulatedCluster(
                 seed,
                 application,
@@ -312,7 +316,19 @@ final class ScaleScenario implements AutoCloseable {
     }
 
     private void submitPurchase(long eventId) {
-        submitCall(saleClients, application.purchase, new Request(eventId, random.nextInt(FAN_COUNT)));
+        submitCall(saleClients, application.purchase, new Request(eventId, drawSaleFanId()));
+    }
+
+    /** In a tour on rented machines, half of the fans have also bought within the last second. */
+    private long drawSaleFanId() {
+        if (recentFanIds.length == 0) {
+            return random.nextInt(FAN_COUNT);
+        }
+        int fanId = saleFanCount > 0 && random.nextBoolean()
+                ? recentFanIds[random.nextInt(Math.min(saleFanCount, recentFanIds.length))]
+                : random.nextInt(FAN_COUNT);
+        recentFanIds[saleFanCount++ % recentFanIds.length] = fanId;
+        return fanId;
     }
 
     private void scheduleRefund(Request request) {

@@ -231,6 +231,15 @@ public final class ShardLinks {
         }
     }
 
+    /** Sends message with the next flush, or to a sale with the grants of the open batch, since each packet burdens its relay. */
+    public void sendWithCycle(ShardLink link, LinkMessage message) {
+        if (directory.get().hasReservedRelays(link.getShardId())) {
+            holdMessage(link, message, Urgency.PACED);
+        } else {
+            link.sendMessage(message);
+        }
+    }
+
     /** After the open batch has committed, adds message to the link's next frame. No call may wait for it. */
     public void piggybackAfterCommit(ShardLink link, LinkMessage message) {
         holdMessage(link, message, Urgency.PIGGYBACKED);

@@ -454,8 +454,9 @@ final class Lender {
         Loan loan = row.loan;
         if (loan != null && timestamp < row.reportedTimestamp) {
             row.reportedTimestamp = timestamp;
-            links.getLink(loan.borrowerShardId)
-                    .sendMessage(new Contention(loan.acquireNumber, loan.borrowerTerm, 1L << row.rowIndex, timestamp));
+            links.sendWithCycle(
+                    links.getLink(loan.borrowerShardId),
+                    new Contention(loan.acquireNumber, loan.borrowerTerm, 1L << row.rowIndex, timestamp));
         }
     }
 
