@@ -124,7 +124,7 @@ final class ScaleScenario implements AutoCloseable {
                         3,
                         1,
                         hasThreeZones ? 2 : 1,
-                        hasThreeZones && !IS_RENTED ? 4 : 0.5,
+                        hasThreeZones ? 4 : 0.5,
                         CrowdScenario.createShardOptions(LOG_SEGMENT_BYTES),
                         new ClusterOptions.ControlPlane(
                                 nodeCount,

@@ -335,7 +335,8 @@ final class ShardRelay {
         }
 
         private byte[] wrapCalls(byte[] calls, boolean hasCrowd) {
-            return new RelayFrame(callKind, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame();
+            int crowdLoad = hasCrowd ? 1 + context.machine.get().utilizationPercent() : 0;
+ return new RelayFrame(callKind, shardId, sessionId, crowdLoad, calls).encodeFrame();
         }
     }
 }
