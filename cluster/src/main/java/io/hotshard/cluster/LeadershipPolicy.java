@@ -130,10 +130,11 @@ final class LeadershipPolicy {
         List<FollowerStatus> followers =
                 engine.isServing() ? replica.getStatus().followers() : List.of();
         speeds.addSample(followers, load.needsCpu(), nowNs);
+        // A warm-up fills all idle CPU time, at a low priority.
         List<Integer> lessUtilizedNodeIds = balancer.updateDestinations(
                 machine.get(),
                 load.computeMachineShare(),
-                load.isUtilizationCurrent(nowNs) ? followers : List.of(),
+                load.isUtilizationCurrent(nowNs) && !warmingUp.getAsBoolean() ? followers : List.of(),
                 nowNs);
         hadBusierLeader = load.hasBusierLeader();
         updatePreferredLeader(nowNs);

@@ -12,8 +12,7 @@ import java.util.List;
  * header kind:1 argument:8 crowdLoad:4 payload
  * </pre>
  *
- * @param crowdLoad 0 unless the sender has a crowd. From a busy node, its load. With a relay's calls, 1 more than its machine's
- *     utilization in percent. In DECLINE, the least load of a node for which the relay still works.
+ * @param crowdLoad 0 unless the sender has a crowd. From a busy node, its load. In DECLINE, the least load of a node for which the relay still works.
  */
 @SuppressWarnings("ArrayRecordComponent") // payload is immutable once sent, and frames are not compared.
 public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, byte[] payload) {

@@ -34,7 +34,7 @@ final class SimulatedCpu {
     private static final int MAX_STALL_MS = 100;
 
     /** The hypervisor withholds the CPU once in a period of up to this length. */
-    private static final int MAX_STEAL_PERIOD_MS = 100;
+    private static final int MAX_STEAL_PERIOD_MS = 20;
 
     /** Totals since the machine was created. Frames and packets count both directions. */
     record Usage(long busyNs, long frameCount, long packetCount, long diskTaskCount) {

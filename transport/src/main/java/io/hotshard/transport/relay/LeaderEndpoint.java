@@ -62,23 +62,16 @@ final class LeaderEndpoint {
             if (calls.kind() == Kind.CALLS && shard.pauses.recordFrame(relayNodeId, calls.crowdLoad() > 0, nowNs)) {
                 context.sendFrame(relayNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
             }
-            dismissRelay(shard.slowRelays.recordCalls(relayNodeId, calls.crowdLoad() > 0, nowNs), calls.shardId(), nowNs + SLOW_RELAY_EXCLUSION_NS);
-            if (calls.crowdLoad() > 0) {
-                dismissRelay(shard.busyRelays.recordUtilization(relayNodeId, calls.crowdLoad() - 1, nowNs), calls.shardId(), nowNs + BusyRelayMonitor.EXCLUSION_NS);
+            int slowNodeId = shard.slowRelays.recordCalls(relayNodeId, calls.crowdLoad() > 0, nowNs);
+            if (slowNodeId != Frames.NO_NODE) {
+                context.sendFrame(slowNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
+                linkRelays.excludeUntil(slowNodeId, nowNs + SLOW_RELAY_EXCLUSION_NS);
             }
         }
         shard.recordReport(calls.crowdLoad() > 0, calls.payload().length, nowNs);
         shard.ensureSession(new SessionKey(relayNodeId, calls.kind() == Kind.ADMIN_CALLS), calls.argument())
                 .callReceiver()
                 .accept(calls.payload());
-    }
-
-    /** Does nothing for NO_NODE. */
-    private void dismissRelay(int relayNodeId, int shardId, long exclusionEndNs) {
-        if (relayNodeId != Frames.NO_NODE) {
-            context.sendFrame(relayNodeId, RelayFrame.encodeNotice(Kind.DISMISS, shardId, 0));
-            linkRelays.excludeUntil(relayNodeId, exclusionEndNs);
-        }
     }
 
     private Shard ensureShard(int shardId) {
@@ -96,7 +89,6 @@ final class LeaderEndpoint {
         private final Map<SessionKey, Session> sessionsByKey = new ConcurrentHashMap<>();
         private final RelayPauseMonitor pauses = new RelayPauseMonitor();
         private final SlowRelayMonitor slowRelays = new SlowRelayMonitor();
-        private final BusyRelayMonitor busyRelays = new BusyRelayMonitor();
         private long nextRedirectNs = Long.MIN_VALUE;
         /** The node's load as of the last frame, or 0 if this shard has no crowd. */
         private volatile int crowdLoad;

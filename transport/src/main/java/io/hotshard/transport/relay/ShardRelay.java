@@ -335,8 +335,7 @@ final class ShardRelay {
         }
 
         private byte[] wrapCalls(byte[] calls, boolean hasCrowd) {
-            int crowdLoad = hasCrowd ? 1 + context.machine.get().utilizationPercent() : 0;
- return new RelayFrame(callKind, shardId, sessionId, crowdLoad, calls).encodeFrame();
+            return new RelayFrame(callKind, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame();
         }
     }
 }
