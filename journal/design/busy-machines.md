@@ -28,10 +28,11 @@ The first guess had been the hot shards' loans. In the [recalibrated simulator](
 |---|---|
 | `Leader.lacksSuccessor` | If the followers that still responded could not commit without the leader, it waits 15 election timeouts for them instead of one. An arbiter likewise keeps its leader for five. |
 | `MachineLoad` | Each node measures the part of the time in which its CPUs were running or stolen, and followers report it. |
-| `UtilizationBalancer` | A leader predicts a follower's utilization with its own share added, scaled by their speeds. From 72% it moves for a gain of 5 points after 1 s, and from 50% for 10 points after 5 s. |
+| `UtilizationBalancer` | A leader predicts a follower's utilization with its own share added, scaled by their speeds. It moves for a gain of 5 points after 0.25 s from 80%, and after 1.5 s from 72%. From 50% it needs 10 points for 5 s. |
 | `RelayContext.lacksSpareCpu` | At 78% utilization or 45% steal, a node of a large cluster declines to relay, except for a sale or more than 4 MiB/s. |
 | `RelayRouter.isCongested` | At 78%, an ordinary node's leaders take the longer batches of a [congested node](congested-nodes.md). |
 | `LinkRelay.answersSale` | A popular shard answers a sale through the sale's relay. It had used its own relays, each of which then sent the hot leader packets of its own. |
+| `ShardLinks.sendWithCycle` | An owner's notice of contention to a sale leaves with its grants. |
 | `AckDelayer` | After a pause, a socket asks Linux to delay its next acknowledgement, so that data can carry it. |
 | The generator's `Worker` | In a large cluster, a thread wakes once a millisecond. It had woken for each reply, and every 150 us. |
 
@@ -53,6 +54,38 @@ three times as fast, so that only the ordinary ones count. A zone loses power af
 The outage's figures differ less among the last three rows than between seconds. The last change lowered the number of saturated servers from about four to one.
 
 On a real kernel, `AckDelayer`'s socket option lowered the packets of 40 exchanges from 192 to 170 for loans, from 116 to 105 for 8 calls a second, and from 100 to 90 for 30.
+
+## On 100 real servers
+
+7cdfd6cd had the first version, whose utilization was the median of 1.75 s and had to last for 1 s. It sold a third of the tour on 70 ordinary servers, and lost a zone for 25 s. The audit passed.
+
+- The longest gap of a wallet shard was 220 ms, and that of a date 439. The busiest ordinary server had 8,900 packets/s before the fault, and the median one 5,500.
+- The two-core generators, each with an archive worker, lagged by 1.5 s. So the run says nothing about the paid p99.
+- Leaders moved about 0.7 times a second, in 4 to 80 ms. Some returned within 10 s, since steal moves: its correlation is 0.88 after 2 s, and 0.62 after 11.
+- **The transfers were right, but late.** Three shards on machines with 1.1 to 1.4 stolen cores delayed calls by up to 1.6 s, for 1 to 2.7 s before they left. The delays ended 0.3 s after that.
+  The utilization is now the mean of 0.75 s, and 80% needs one confirmation.
+- A relay received 1.9 packets from its owners for each one that it sent them. The sizes of the extra ones suggested notices of contention. Sending those with the grants saved 6% of the packets between owners and relays in the simulator.
+
+The simulator with moving steal, 69 ordinary servers, repeated fans and 21 s for each of three seeds. Cells are means of the seconds' p99, in ms.
+
+| | Paid | Background | Transfers |
+|---|---|---|---|
+| The first version | 232; 400; 339 | 156; 258; 234 | 32; 41; 40 |
+| The faster one | 230; 348; 260 | 139; 217; 169 | 29; 65; 58 |
+
+## What failed
+
+Each row is one seed in the simulator. Latencies are paid p50/p99 in ms.
+
+| Attempt | Without | With | Verdict |
+|---|---|---|---|
+| The leader dismisses a relay with 20 points more utilization than the median (the commit "Dismiss a relay whose machine has far less idle time than the others") | 99/282 | 96/252 | A second seed had 95/242 and 94/232, and a neighbor got all the dismissed relay's owners. On real servers, a relay with a whole core stolen never paused for over 16 ms. Removed. |
+| An owner closes its batch at once for a sale's grants | 100/302 | 99/297 | 26% more disk tasks. A single event had 56/170 and 53/169. |
+| Leaders that share relays close their batches at multiples of the interval | 88/212 | 87/210 | No gain. I had expected them to save the barrier's wait twice. |
+| Their interval is 12 ms instead of 16 | 88/212 | 80/202 | About 25% more frames at the relays, which have the least room after a zone's loss |
+
+Fans who try several dates add about 35 ms to the p99 (214 and 249). A call whose wallet is lent is first declined, and then asks again and waits. Letting
+its first request wait would save it a round trip, and was not tried.
 
 ## Not built
 

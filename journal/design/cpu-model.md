@@ -79,6 +79,8 @@ The model passed the tour's rates that 300 real servers failed. It had 3,500 pac
 | Bare TCP acknowledgements | Linux's rules (`TcpAcknowledgements`), at 30 us | A real capture has 22% of them, and the model 31% before [they were delayed](busy-machines.md) |
 | Packet; disk task; call | 80; 150; 3 us, of a core that stands for 1.5 | An ordinary server used 0.8 cores more than when idle |
 | Speed and steal | 0.7 to 1.3 times the costs. Steal is 14% of the demand at the median, and 45% at the 90th percentile | The usage samples of the run |
+| Steal's periods; its movement | Up to 20 ms; a random walk of the machine's quantile | Captures of stolen relays, and the samples' correlation. The first figures had periods of up to 100 ms, constant steal and disks of 0.5 ms. |
+| Fans | Half of the purchases repeat a fan of the last second | The `tour` workload |
 
 With 300 nodes, the median server then has 6,900 packets/s and the background a p99 of 230 to 300 ms, against 7,400 and 230 to 510 on the real ones. A zone's loss causes repeated elections and gaps of up to 1.8 s.
-A machine's steal is constant in the model, whereas the real one moves within minutes. It has no packet loss under overload, and so no gaps of 38 s.
+The model has no packet loss under overload, and so no gaps of 38 s.

@@ -20,7 +20,7 @@ final class LeaderLoad {
     private static final int FIXED_CALLS_PER_SECOND = 500;
 
     /** The time in which a machine's measured utilization follows the arrival or departure of a leader. */
-    private static final long UTILIZATION_LAG_NS = 1_500_000_000;
+    private static final long UTILIZATION_LAG_NS = 700_000_000;
 
     private LeaderThread thread = new LeaderThread();
     private long callsPerSecond;

@@ -8,6 +8,7 @@ import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,9 +72,9 @@ final class LeadershipPolicy {
         this.warmingUp = warmingUp;
     }
 
-    void watchMachineLoad(Supplier<MachineLoad> newMachine, int slowLeaderPercent) {
+    void watchMachine(IntSupplier cpuSpeed, Supplier<MachineLoad> newMachine, int slowLeaderPercent) {
         machine = slowLeaderPercent == 0 ? () -> MachineLoad.UNKNOWN : newMachine;
-        speeds = new SlowLeaderDetector(() -> newMachine.get().cpuSpeed(), slowLeaderPercent);
+        speeds = new SlowLeaderDetector(cpuSpeed, slowLeaderPercent);
     }
 
     void watchZoneAvoidance(BooleanSupplier isZoneAvoided) {

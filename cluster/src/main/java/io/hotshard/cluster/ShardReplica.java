@@ -43,6 +43,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -416,9 +417,9 @@ public final class ShardReplica implements AutoCloseable {
         leadership.watchZoneAvoidance(isZoneAvoided);
     }
 
-    /** Hands leadership to a follower whose node is slowLeaderPercent faster than machine or less utilized, unless that is 0. */
-    public void watchMachineLoad(Supplier<MachineLoad> machine, int slowLeaderPercent) {
-        leadership.watchMachineLoad(machine, slowLeaderPercent);
+    /** Hands leadership to a follower whose node is slowLeaderPercent faster than cpuSpeed or less utilized than machine, unless slowLeaderPercent is 0. */
+    public void watchMachine(IntSupplier cpuSpeed, Supplier<MachineLoad> machine, int slowLeaderPercent) {
+        leadership.watchMachine(cpuSpeed, machine, slowLeaderPercent);
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */

@@ -16,11 +16,14 @@ final class UtilizationBalancer {
     /** A leader moves from minPercent on, if it has expected a gain of minGainPercent for confirmationNs. */
     private record Rule(int minPercent, int minGainPercent, long confirmationNs) {}
 
-    /** From this utilization on, a small machine delays some calls by hundreds of milliseconds. */
-    private static final Rule SATURATED = new Rule(72, 5, TimeUnit.SECONDS.toNanos(1));
-
-    /** Spreads the leaders after an outage. */
-    private static final Rule LOADED = new Rule(50, 10, TimeUnit.SECONDS.toNanos(5));
+    /**
+     * At the first utilization, a small machine's backlog grows by the second. At the second, it delays some calls by hundreds of
+     * milliseconds. The third spreads the leaders after an outage.
+     */
+    private static final List<Rule> RULES = List.of(
+            new Rule(80, 5, TimeUnit.MILLISECONDS.toNanos(200)),
+            new Rule(72, 5, TimeUnit.MILLISECONDS.toNanos(1_500)),
+            new Rule(50, 10, TimeUnit.MILLISECONDS.toNanos(5_000)));
 
     private Map<Integer, Long> gainStartNsByNodeId = Map.of();
 
@@ -32,7 +35,10 @@ final class UtilizationBalancer {
      */
     List<Integer> updateDestinations(
             MachineLoad machine, double loadShare, List<FollowerStatus> followers, long nowNs) {
-        Rule rule = machine.utilizationPercent() >= SATURATED.minPercent ? SATURATED : LOADED;
+        Rule rule = RULES.stream()
+                .filter(candidate -> machine.utilizationPercent() >= candidate.minPercent)
+                .findFirst()
+                .orElse(RULES.getLast());
         Map<Integer, Double> predictedPercentsByNodeId = new HashMap<>();
         Map<Integer, Long> newStartNsByNodeId = new HashMap<>();
         for (FollowerStatus follower : followers) {

@@ -20,6 +20,7 @@ final class UtilizationBalancerTest {
         // A saturated machine's leader joins another one on a faster machine, but not on an equal one.
         "1200, 85, 3000, 55, 1",
         "3000, 85, 3000, 55, -1",
+        "1200, 75, 3000, 50, 2",
         // A loaded one needs a larger gain, for longer.
         "3000, 65, 3000, 15, 5",
         "3000, 65, 3000, 25, -1",

@@ -1,7 +1,7 @@
 package io.hotshard.protocol;
 
 /**
- * The state of a node's machine in the last two seconds. A figure is 0 if it is unknown.
+ * The state of a node's machine in the last 750 ms. A figure is 0 if it is unknown.
  *
  * @param cpuSpeed the approximate MHz that a thread can get, whatever the node's own load
  * @param utilizationPercent the part of the time in which the CPUs were running or stolen

@@ -25,7 +25,7 @@ final class SimulatedCpu {
     private static final long SPEED_MEASUREMENT_NS = 1_250 * EventQueue.MS;
 
     private static final long UTILIZATION_SAMPLE_NS = 250 * EventQueue.MS;
-    private static final int UTILIZATION_SAMPLE_COUNT = 7;
+    private static final int UTILIZATION_SAMPLE_COUNT = 3;
 
     /** A saturated two-core machine still has some idle time. */
     private static final int SATURATED_UTILIZATION_PERCENT = 88;
@@ -75,8 +75,9 @@ final class SimulatedCpu {
     private final RunQueue networkQueue = new RunQueue();
     private final RunQueue processQueue = new RunQueue();
     private final Map<Object, TcpAcknowledgements> acknowledgementsBySocket = new HashMap<>();
-    private final ArrayDeque<Integer> utilizationSamples = new ArrayDeque<>();
+    private final ArrayDeque<MachineLoad> loadSamples = new ArrayDeque<>();
     private int utilizationPercent;
+    private int stolenPercent;
     private CpuCosts costs = CpuCosts.NONE;
     private boolean limited;
     private long acknowledgementNs;
@@ -118,12 +119,11 @@ final class SimulatedCpu {
         return acknowledgementNs > 0;
     }
 
-    /** Withholds the CPU for fraction of the time, which lowers its measured speed. A positive fraction must stay positive. */
+    /** Withholds the CPU for fraction of the time, which the utilization meter notices. A positive fraction must stay positive. */
     void setSteal(double fraction, RandomGenerator random) {
         if (stealFraction == 0) {
             scheduleSteal(random);
         }
-        startSpeedMeasurement();
         stealFraction = fraction;
     }
 
@@ -132,18 +132,25 @@ final class SimulatedCpu {
         long startBusyNs = busyNs;
         events.schedule(UTILIZATION_SAMPLE_NS, () -> {
             double fraction = (busyNs - startBusyNs) / (UTILIZATION_SAMPLE_NS * (1 - stealFraction));
-            utilizationSamples.add((int) (SATURATED_UTILIZATION_PERCENT * Math.min(1, fraction)));
-            if (utilizationSamples.size() == UTILIZATION_SAMPLE_COUNT) {
-                utilizationPercent =
-                        utilizationSamples.stream().sorted().toList().get(UTILIZATION_SAMPLE_COUNT / 2);
-                utilizationSamples.remove();
+            loadSamples.add(new MachineLoad(
+                    0, (int) (SATURATED_UTILIZATION_PERCENT * Math.min(1, fraction)), (int) (100 * stealFraction)));
+            if (loadSamples.size() == UTILIZATION_SAMPLE_COUNT) {
+                utilizationPercent = loadSamples.stream()
+                                .mapToInt(MachineLoad::utilizationPercent)
+                                .sum()
+                        / UTILIZATION_SAMPLE_COUNT;
+                stolenPercent = loadSamples.stream()
+                                .mapToInt(MachineLoad::stolenPercent)
+                                .sum()
+                        / UTILIZATION_SAMPLE_COUNT;
+                loadSamples.remove();
             }
             startUtilizationMeter();
         });
     }
 
     MachineLoad getMachineLoad() {
-        return new MachineLoad(getMeasuredSpeed(), utilizationPercent, (int) (100 * stealFraction));
+        return new MachineLoad(getMeasuredSpeed(), utilizationPercent, stolenPercent);
     }
 
     /** Makes all work take factor times as long, without a change of the CPU's speed. */
@@ -162,7 +169,7 @@ final class SimulatedCpu {
     private int getMeasuredSpeed() {
         return events.getMonotonicNs() < measurementEndNs
                 ? previousSpeed
-                : (int) (NOMINAL_SPEED * (1 - stealFraction) / slowdown);
+                : (int) (NOMINAL_SPEED * (100 - stolenPercent) / 100.0 / slowdown);
     }
 
     private void startSpeedMeasurement() {

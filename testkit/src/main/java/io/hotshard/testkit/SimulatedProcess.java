@@ -143,6 +143,11 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
     }
 
     @Override
+    public int getCpuSpeed() {
+        return getMachineLoad().cpuSpeed();
+    }
+
+    @Override
     public MachineLoad getMachineLoad() {
         return node.getCpu().getMachineLoad();
     }

@@ -114,7 +114,10 @@ final class ScaleScenario implements AutoCloseable {
                 : IntStream.range(0, TourDates.COUNT)
                         .mapToDouble(tour::getPurchasesPerSecond)
                         .toArray();
-        recentFanIds = new int[IS_RENTED && tour != null && !Boolean.getBoolean("norep") ? (int) Arrays.stream(purchaseRatesByDate).sum() : 0];
+        recentFanIds = new int
+                [IS_RENTED && tour != null
+                        ? (int) Arrays.stream(purchaseRatesByDate).sum()
+                        : 0];
         cluster = new SimulatedCluster(
                 seed,
                 application,
@@ -144,7 +147,7 @@ final class ScaleScenario implements AutoCloseable {
         backgroundClients = createClients(IS_RENTED ? RENTED_BACKGROUND_CLIENT_COUNT : BACKGROUND_CLIENT_COUNT);
         for (SimulatedNode node : cluster.getNodes()) {
             if (IS_RENTED) {
-                RentedMachines.configureCpu(node.getCpu(), random.split());
+                RentedMachines.configureCpu(events, node.getCpu(), random.split());
             } else {
                 node.getCpu().setCosts(CpuCosts.TWO_CORE_MACHINE, random.split());
                 setSlowdown(node, 1);

@@ -47,6 +47,9 @@ public interface NodePlatform {
     /** See {@link NodeHost#measureBusyPercent}. */
     int measureBusyPercent();
 
+    /** Returns the approximate MHz that a thread can get whatever the node's own load, or 0 if unknown. It ignores brief changes. Any thread. */
+    int getCpuSpeed();
+
     /** Any thread. */
     MachineLoad getMachineLoad();
 

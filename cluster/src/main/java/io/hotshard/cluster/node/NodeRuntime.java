@@ -190,7 +190,7 @@ public final class NodeRuntime implements NodeHost {
         agent.updateOptions(newOptions.controlOptions());
         Consumer<ShardReplica> settings = replica -> {
             replica.updateOptions(newOptions.shardOptions());
-            replica.watchMachineLoad(platform::getMachineLoad, newOptions.slowLeaderPercent());
+            replica.watchMachine(platform::getCpuSpeed, platform::getMachineLoad, newOptions.slowLeaderPercent());
         };
         runOnReplicas(
                 getReplicas(),
@@ -278,7 +278,7 @@ public final class NodeRuntime implements NodeHost {
 
     @Override
     public int getCpuSpeed() {
-        return options.slowLeaderPercent() == 0 ? 0 : platform.getMachineLoad().cpuSpeed();
+        return options.slowLeaderPercent() == 0 ? 0 : platform.getCpuSpeed();
     }
 
     @Override
@@ -322,7 +322,7 @@ public final class NodeRuntime implements NodeHost {
             replica.joinMemoryBudget(rowBudget);
         }
         replica.watchZoneAvoidance(() -> AvoidedZone.containsNode(state, options.nodeId()));
-        replica.watchMachineLoad(platform::getMachineLoad, options.slowLeaderPercent());
+        replica.watchMachine(platform::getCpuSpeed, platform::getMachineLoad, options.slowLeaderPercent());
         return replica;
     }
 

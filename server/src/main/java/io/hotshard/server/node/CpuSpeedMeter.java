@@ -19,6 +19,9 @@ final class CpuSpeedMeter implements AutoCloseable {
     /** The median follows a change after four samples, and ignores a shorter stall. */
     private static final int SAMPLE_COUNT = 7;
 
+    /** The {@link MachineLoad} follows a change sooner, since steal can saturate a machine within a second. */
+    private static final int RECENT_SAMPLE_COUNT = 3;
+
     /** On shared cores a busy node waits up to 30% of the time, and an idle one hardly at all, although neither is faster. */
     private static final int MIN_CONTENDED_PERCENT = 40;
 
@@ -85,8 +88,10 @@ final class CpuSpeedMeter implements AutoCloseable {
                     computeMedian(Sample::speed),
                     computeMedian(Sample::stolenPercent),
                     computeMedian(Sample::contendedPercent));
-            machineLoad =
-                    new MachineLoad(status.speed(), computeMedian(Sample::utilizationPercent), status.stolenPercent());
+            machineLoad = new MachineLoad(
+                    computeRecentMean(Sample::speed),
+                    computeRecentMean(Sample::utilizationPercent),
+                    computeRecentMean(Sample::stolenPercent));
             samples.remove();
         }
     }
@@ -104,6 +109,14 @@ final class CpuSpeedMeter implements AutoCloseable {
             state = (state ^ (state >>> 29)) * 0x9E3779B97F4A7C15L;
         }
         return state;
+    }
+
+    private int computeRecentMean(ToIntFunction<Sample> getValue) {
+        return samples.stream()
+                        .skip(SAMPLE_COUNT - RECENT_SAMPLE_COUNT)
+                        .mapToInt(getValue)
+                        .sum()
+                / RECENT_SAMPLE_COUNT;
     }
 
     private int computeMedian(ToIntFunction<Sample> getValue) {

@@ -237,6 +237,11 @@ final class ServerPlatform implements NodePlatform {
     }
 
     @Override
+    public int getCpuSpeed() {
+        return speedMeter.getStatus().speed();
+    }
+
+    @Override
     public MachineLoad getMachineLoad() {
         return speedMeter.getMachineLoad();
     }
