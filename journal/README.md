@@ -123,6 +123,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The first runs on 240 to 1,000 machines](measurements/first-large-runs.md)
 - [The cost of a function](measurements/function-cost.md)
 - [The hot leader's headroom on real servers](measurements/headroom-on-real-servers.md)
+- [Hot nodes in a tour](measurements/hot-nodes-in-a-tour.md)
 - [The hot leader's CPU](measurements/hot-path.md)
 - [Independent fault tests of interval loans](measurements/interval-loan-faults.md)
 - [Links and relays in a large cluster](measurements/large-clusters.md)

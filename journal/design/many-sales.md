@@ -47,6 +47,24 @@ divide among five groups. Groups now follow the loads, and the check passes from
 These figures rest on one observation: eight relays were near their limit for one leader with 320 clients. The controller does not know the number of clients, and the check is
 pessimistic with fewer, or where relays merge the packets of several shards.
 
+## Using the reserved nodes
+The sections above describe the first packer, which [failed on real servers](../measurements/hot-nodes-in-a-tour.md). It assumed that a leader's cost is proportional to its calls, and left 71 of 90 reserved nodes to relay.
+But a leader with 55,000 calls/s of several dates already uses about one core, and a relay's cost follows its peers more than its calls: 0.64 cores with 71 relays, and 0.66 with 61.
+
+| Assumption | Before | Now |
+|---|---|---|
+| A leader's capacity, calls/s | 210,000 | 150,000 |
+| A shard's share of it | 2/3, or 4/9 | Also 1/3, if that lowers the highest steady load by 0.05 |
+| Nodes with replicas | As few as possible | Up to half of the reserved ones, and more only to avoid an overload or two leaders on one node |
+| A leader's node | Also follows | Has no other replica. Two followers share a node if their leaders are in different zones. |
+| Relays for one leader's capacity | 8, in the busiest group | 4, on average |
+| The full tour on 90 reserved nodes | 8 shards on 19 nodes, and 5 groups of relays | 17 shards on 40 nodes, and 3 groups |
+
+A wallet server's packets follow the groups, so they fall. The hottest date now exceeds the default capacity clearly, and needs `--force`.
+
+**What failed.** Comparing layouts by their busiest relay chose 8 shards again, because the rounding of groups outweighed everything else. Comparing their peak loads did too, since two followers of small shards
+have the peak of one larger shard. A fixed threshold of 0.6 for moves disturbed a tightly packed tour, so it now follows the median load.
+
 ## Wrong forecasts
 An unannounced date joins a shared shard with room. That needs no new shard and changes no relay. `SaleBalancer` stores a measured rate that exceeds the expected one,
 and decides on stored rates only. They never fall, so its moves cannot oscillate with the load. A backlog that drains for over 2 s raises a rate too; repeating `isolate` resets it.
