@@ -32,8 +32,6 @@ Remembering every secret of a connection would also close the stream. But `token
 
 ## Open
 
-- In both runs that killed the only broker, the topics stayed incomplete. In the one with logs, the restarted tasks waited inside Kafka Connect for the end of its
-  offsets topic, before the connector's `start`. That suggests a transaction that hung in the broker, but the cause was not established.
 - Binary frames and relays were only read, beside `AccessTest`. TLS, several Kafka workers and a wrong clock on the archive's worker were not run.
 
 ## Fixed later
@@ -42,3 +40,10 @@ Remembering every secret of a connection would also close the stream. But `token
 |---|---|---|
 | `archive status` listed a deploy at the wrong time if the clocks were wrong then, so a cut at that time could have the deploy's writes | A deploy's time follows the same boundaries as a cut: it is raised to those of earlier reversals, and lowered to those of later ones | `ArchiveScenarioTest` |
 | A node that had missed a deploy answered a limited token's call of a new function, or its read of a new table, with `PERMISSION_DENIED`, which clients do not retry | The node marks the call as unchecked. A shard that knows the function answers `UNAVAILABLE`, and otherwise still `PERMISSION_DENIED`. An unknown table gets `UNAVAILABLE`. | `AccessTest` |
+
+## A defect of Kafka 4.4.0
+
+In both runs that killed the only broker, the topics stayed incomplete. A later run repeated that at the 15th kill, with two tasks that committed continually.
+The broker had logged a transaction as prepared to commit. While it restarted, it found no leader for the three partitions, logged that they "are likely deleted already", and
+completed the transaction without writing its markers. So the offsets topic ended in an open transaction, and the worker waited for that topic's end before it loaded any connector.
+The connector takes no part in those steps.
