@@ -28,7 +28,7 @@ The first guess had been the hot shards' loans. In the [recalibrated simulator](
 |---|---|
 | `Leader.lacksSuccessor` | If the followers that still responded could not commit without the leader, it waits 15 election timeouts for them instead of one. An arbiter likewise keeps its leader for five. |
 | `MachineLoad` | Each node measures the part of the time in which its CPUs were running or stolen, and followers report it. |
-| `UtilizationBalancer` | A leader predicts a follower's utilization with its own share added, scaled by their speeds. It moves for a gain of 5 points after 0.25 s from 80%, and after 1.5 s from 72%. From 50% it needs 10 points for 5 s. |
+| `UtilizationBalancer` | A leader predicts a follower's utilization with its own share added, scaled by their speeds. It moves for a gain of 5 points after 0.25 s from 80% if the follower has 15 points less steal, and after 1.5 s from 72%. From 50% it needs 10 points for 5 s. |
 | `RelayContext.lacksSpareCpu` | At 78% utilization or 45% steal, a node of a large cluster declines to relay, except for a sale or more than 4 MiB/s. |
 | `RelayRouter.isCongested` | At 78%, an ordinary node's leaders take the longer batches of a [congested node](congested-nodes.md). |
 | `LinkRelay.answersSale` | A popular shard answers a sale through the sale's relay. It had used its own relays, each of which then sent the hot leader packets of its own. |
@@ -37,7 +37,7 @@ The first guess had been the hot shards' loans. In the [recalibrated simulator](
 | The generator's `Worker` | In a large cluster, a thread wakes once a millisecond. It had woken for each reply, and every 150 us. |
 
 Utilization was chosen over counting loans as calls, because it also includes relaying, following, the compiler and steal. Nodes that share a machine
-report the same value, so none of them moves.
+report the same value, so none of them moves. A follower's report is up to 0.5 s older, though, so a rising load could pass the short confirmation without its condition on steal.
 
 ## Measurements
 

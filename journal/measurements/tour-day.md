@@ -82,7 +82,7 @@ relays and the divided audit carry the full tour? What does the loss of 100 serv
 - **The sale was overloaded from its first wave**, with 25,000 to 80,000 calls shed each second. The simulator had passed the same rates.
   The eight hot leaders averaged 1.23 busy cores, where these machines stall. The controller had warned about the hottest date, and the scenario forces the isolation.
 - In the first wave, the logged slow calls had mostly waited for rows (250 to 1,000 ms), and hardly in the queue. Several leaders waited for the same few wallet shards.
-- The worst seconds came after the zone's return. One wallet shard paid no order for 14.6 s. Neither was traced.
+- The worst seconds came after the zone's return. One wallet shard paid no order for 14.6 s. [Both were traced later](../design/busy-machines.md).
 - The one feed reader and the one archive worker ran on the coordinator, and fell over two minutes behind.
 - `isolate` took 10 s, and the divided audit 88 s.
 - Uniform background at 2 million calls/s followed on the same nodes, without a ramp. Only 158 of the 210 ordinary servers still led a shard, since leaders had not returned.

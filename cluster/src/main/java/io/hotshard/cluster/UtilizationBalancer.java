@@ -7,23 +7,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Finds the followers whose machines, even with this leader, would be less utilized than its own. The utilization includes what no
  * call rate shows: packets, loans, relaying and steal. See journal/design/busy-machines.md.
  */
 final class UtilizationBalancer {
-    /** A leader moves from minPercent on, if it has expected a gain of minGainPercent for confirmationNs. */
-    private record Rule(int minPercent, int minGainPercent, long confirmationNs) {}
+    /** From this utilization on, a gain of MIN_GAIN_PERCENT moves a leader, which spreads the leaders after an outage. */
+    private static final int LOADED_PERCENT = 50;
 
-    /**
-     * At the first utilization, a small machine's backlog grows by the second. At the second, it delays some calls by hundreds of
-     * milliseconds. The third spreads the leaders after an outage.
-     */
-    private static final List<Rule> RULES = List.of(
-            new Rule(80, 5, TimeUnit.MILLISECONDS.toNanos(200)),
-            new Rule(72, 5, TimeUnit.MILLISECONDS.toNanos(1_500)),
-            new Rule(50, 10, TimeUnit.MILLISECONDS.toNanos(5_000)));
+    private static final int MIN_GAIN_PERCENT = 10;
+    private static final long LOADED_CONFIRMATION_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** From this utilization on, a small machine delays some calls by hundreds of milliseconds. */
+    private static final int BUSY_PERCENT = 72;
+
+    private static final int MIN_BUSY_GAIN_PERCENT = 5;
+    private static final long BUSY_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+    /** From this utilization on, its backlog grows. */
+    private static final int SATURATED_PERCENT = 80;
+
+    /** The short confirmation needs this much more steal, since a follower's report is older, and a rising load looks like a gain. */
+    private static final int MIN_EXCESS_STOLEN_PERCENT = 15;
+
+    private static final long SATURATED_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private Map<Integer, Long> gainStartNsByNodeId = Map.of();
 
@@ -35,26 +44,31 @@ final class UtilizationBalancer {
      */
     List<Integer> updateDestinations(
             MachineLoad machine, double loadShare, List<FollowerStatus> followers, long nowNs) {
-        Rule rule = RULES.stream()
-                .filter(candidate -> machine.utilizationPercent() >= candidate.minPercent)
-                .findFirst()
-                .orElse(RULES.getLast());
-        Map<Integer, Double> predictedPercentsByNodeId = new HashMap<>();
+        int percent = machine.utilizationPercent();
+        int maxPredictedPercent = percent - (percent >= BUSY_PERCENT ? MIN_BUSY_GAIN_PERCENT : MIN_GAIN_PERCENT);
+        ToDoubleFunction<FollowerStatus> predictPercent =
+                follower -> predictUtilizationPercent(machine, loadShare, follower.machine());
         Map<Integer, Long> newStartNsByNodeId = new HashMap<>();
         for (FollowerStatus follower : followers) {
-            double percent = predictUtilizationPercent(machine, loadShare, follower.machine());
-            if (machine.utilizationPercent() >= rule.minPercent
-                    && percent <= machine.utilizationPercent() - rule.minGainPercent) {
-                predictedPercentsByNodeId.put(follower.nodeId(), percent);
+            if (percent >= LOADED_PERCENT && predictPercent.applyAsDouble(follower) <= maxPredictedPercent) {
                 newStartNsByNodeId.put(follower.nodeId(), gainStartNsByNodeId.getOrDefault(follower.nodeId(), nowNs));
             }
         }
         gainStartNsByNodeId = newStartNsByNodeId;
-        return newStartNsByNodeId.entrySet().stream()
-                .filter(entry -> nowNs - entry.getValue() >= rule.confirmationNs)
-                .map(Map.Entry::getKey)
-                .sorted(Comparator.comparing(predictedPercentsByNodeId::get))
+        return followers.stream()
+                .filter(follower -> nowNs - newStartNsByNodeId.getOrDefault(follower.nodeId(), nowNs)
+                        >= getConfirmationNs(machine, follower.machine()))
+                .sorted(Comparator.comparingDouble(predictPercent))
+                .map(FollowerStatus::nodeId)
                 .toList();
+    }
+
+    private static long getConfirmationNs(MachineLoad source, MachineLoad destination) {
+        if (source.utilizationPercent() >= SATURATED_PERCENT
+                && source.stolenPercent() - destination.stolenPercent() >= MIN_EXCESS_STOLEN_PERCENT) {
+            return SATURATED_CONFIRMATION_NS;
+        }
+        return source.utilizationPercent() >= BUSY_PERCENT ? BUSY_CONFIRMATION_NS : LOADED_CONFIRMATION_NS;
     }
 
     private static double predictUtilizationPercent(MachineLoad source, double loadShare, MachineLoad destination) {

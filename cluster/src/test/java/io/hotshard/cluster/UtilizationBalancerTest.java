@@ -18,7 +18,7 @@ final class UtilizationBalancerTest {
     @ParameterizedTest
     @CsvSource({
         // A saturated machine's leader joins another one on a faster machine, but not on an equal one.
-        "1200, 85, 3000, 55, 1",
+        "1200, 85, 3000, 55, 2",
         "3000, 85, 3000, 55, -1",
         "1200, 75, 3000, 50, 2",
         // A loaded one needs a larger gain, for longer.
@@ -50,6 +50,18 @@ final class UtilizationBalancerTest {
         assertEquals(List.of(), balancer.updateDestinations(STOLEN_MACHINE, 0.5, List.of(), SECOND_NS));
         assertEquals(List.of(), balancer.updateDestinations(STOLEN_MACHINE, 0.5, followers, 2 * SECOND_NS));
         assertEquals(List.of(2, 1), balancer.updateDestinations(STOLEN_MACHINE, 0.5, followers, 3 * SECOND_NS));
+    }
+
+    @Test
+    void ignoresTheOlderReportsOfFollowersWhileTheLoadOfASharedMachineRises() {
+        int[] percents = {10, 10, 40, 70, 100, 100, 100, 100};
+        for (int index = 2; index < percents.length; index++) {
+            List<FollowerStatus> followers = List.of(createFollower(1, 3_000, percents[index - 2]));
+            assertEquals(
+                    List.of(),
+                    balancer.updateDestinations(
+                            new MachineLoad(3_000, percents[index], 0), 0.3, followers, index * SECOND_NS / 4));
+        }
     }
 
     private static FollowerStatus createFollower(int nodeId, int speed, int utilizationPercent) {
