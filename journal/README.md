@@ -142,6 +142,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The cost of the fixes between a1e7bf5d and b781a51f](measurements/release-b781a51f.md)
 - [Independent tests of cancellations and request identity](measurements/request-tests.md)
 - [Are the changed tests as strict as before?](measurements/review-of-changed-tests.md)
+- [A rolling upgrade between two builds](measurements/rolling-upgrades.md)
 - [Rented machines before a1e7bf5d](measurements/scale-before-a1e7bf5d.md)
 - [Runs on rented machines](measurements/scale-runs.md)
 - [The on-sale on eight two-core servers](measurements/small-cluster.md)

@@ -46,7 +46,7 @@ A second checkout in CI would double the build, and would need compatibility cod
 and puts it first on the class path. The decoders derive their formats from that range, so the older side really refuses version 2. A system property would have done the same, but would be a test switch in production.
 It cannot find a format change that lacks a version. Only a run against the previous release's archive can.
 
-The simulated operator finalizes at random times. The simulator has no sockets, so `ClusterVersionTest` covers the handshake and the announcement.
+[A run between two real builds](../measurements/rolling-upgrades.md) has the figures. The simulated operator finalizes at random times. The simulator has no sockets, so `ClusterVersionTest` covers the handshake and the announcement.
 
 ## Rules for the next release
 1. At the first change of a format or protocol rule, add `V3`, support 2 to 3, and remove the code that writes `V1`. Stored formats keep their readers.
