@@ -138,6 +138,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [What would make an ordinary server cheaper](measurements/ordinary-servers.md)
 - [The cost of many owners](measurements/owner-fanout.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
+- [Power loss, upgrades from all releases, and the regression scripts](measurements/power-loss-upgrades-and-regression-scripts.md)
 - [Figures of the release b3c411d](measurements/release-b3c411d.md)
 - [The cost of the fixes between a1e7bf5d and b781a51f](measurements/release-b781a51f.md)
 - [Independent tests of cancellations and request identity](measurements/request-tests.md)
