@@ -41,4 +41,5 @@ partition would protect the event, but not its wallets. It was not built, since 
 the restarts, which followed the isolated shard's repair, and 43 and 159 at the zone's return.
 
 One shard seemed to lack its arbiter for 20 s. **A wrong guess** was that the hot shard's arbiter could not catch up. It was the empty shard of an automatic
-isolation, one of whose founders had just been lost. Such a shard is replaced only after `repairDelayMs`, which delays that isolation.
+isolation, one of whose founders had just been lost. Such a shard was abandoned only after `repairDelayMs`, while its partition stayed on a busy node. Now that
+happens once the node has been missing for 3 s, as for an operator's isolation (`HotPartitionPolicyTest.isolatesAgainWithinSecondsIfTheNewShardLosesItsNodes`).

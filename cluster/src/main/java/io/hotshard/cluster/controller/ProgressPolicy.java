@@ -46,7 +46,8 @@ final class ProgressPolicy implements Policy {
                 shard.shardId(), replicas.phase() == ReplicaSet.Phase.INITIAL, view.getTimeMs());
         if (!replicas.isStable() && leader != null && leader.membershipVersion() >= replicas.version()) {
             plan.putShard(shard.withReplicas(replicas.finishChange()));
-        } else if (initialMs >= view.getOptions().repairDelayMs()) {
+        } else if (initialMs >= view.getOptions().repairDelayMs()
+                || (initialMs >= 0 && shard.isIsolatedAutomatically() && hasLostNode(view, shard))) {
             abandonShard(plan, shard);
         } else if (initialMs >= 0
                 && shard.isIsolatedByOperator()

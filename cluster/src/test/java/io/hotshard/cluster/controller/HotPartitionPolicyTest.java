@@ -38,6 +38,19 @@ final class HotPartitionPolicyTest {
     }
 
     @Test
+    void isolatesAgainWithinSecondsIfTheNewShardLosesItsNodes() {
+        PolicyModel model = createCluster(6);
+        for (int second = 0; second < 6 && model.state.findIsolatingShard(HASH) == null; second++) {
+            model.runFor(1);
+        }
+        model.deadNodeIds.addAll(model.state.findIsolatingShard(HASH).getDataNodeIds());
+
+        model.runFor(10);
+
+        assertEquals(3, countReservedNodes(model, getOwner(model, PARTITION).getDataNodeIds()));
+    }
+
+    @Test
     void leavesAPartitionOnANodeThatIsNotBusy() {
         PolicyModel model = createCluster(3);
         model.busyPercents.clear();
