@@ -48,6 +48,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An epoch above the clock in transaction IDs](design/id-epochs.md)
 - [Import](design/import.md)
 - [Loans of intervals, and the order of transaction IDs](design/interval-loans.md)
+- [Named states and invariants in loans, moves and links](design/invariant-checks.md)
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [One cycle for a hot leader's packets](design/loan-cycle.md)
@@ -79,6 +80,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Request results](design/request-results.md)
 - [Restarting a node during a zone's outage](design/restarts-during-an-outage.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
+- [Which routes between shards have a measured gain](design/routes-between-shards.md)
 - [The row store](design/row-store.md)
 - [The first seconds of a sale on real servers](design/sale-start.md)
 - [One command for a run on many machines](design/scenarios.md)

@@ -64,6 +64,11 @@ final class Leader {
     private static final long MAX_HELD_TIME_LAG_MS = 100;
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
+    /** Tests and the simulator enable assertions. A node does not, since {@link #checkInvariants} visits all links and loans. */
+    private static final boolean CHECKS_INVARIANTS = Leader.class.desiredAssertionStatus();
+
+    private static final long INVARIANT_CHECK_INTERVAL_NS = 200_000_000;
+
     /** About how many buffers and caches {@link #trimBuffersIfIdle} limits. */
     private static final int TRIMMED_BUFFER_COUNT = 10;
 
@@ -96,6 +101,7 @@ final class Leader {
     private long timerBatchNumber;
 
     private long nextTimerNs;
+    private long nextInvariantCheckNs;
     private boolean areLinkTimersDue;
     private boolean sharesRelays;
     private boolean hasCurrentTime;
@@ -343,6 +349,10 @@ final class Leader {
                 runDueLinkTimers(nowNs);
             }
             trimBuffersIfIdle();
+            if (CHECKS_INVARIANTS && nowNs >= nextInvariantCheckNs) {
+                nextInvariantCheckNs = nowNs + INVARIANT_CHECK_INTERVAL_NS;
+                checkInvariants();
+            }
         }
         if (canExecute && getNextMoveStepNs() <= nowNs) {
             executor.flushWrites();
@@ -453,9 +463,21 @@ final class Leader {
                 0,
                 notLeaderError.leaderNodeId(),
                 0);
+        if (CHECKS_INVARIANTS) {
+            // Closing an account releases its bytes, and would hide a leak.
+            checkInvariants();
+        }
         moves.close();
         pipeline.abortUncommitted(commitIndex, lostBatchError, clock.getMonotonicNs());
         executor.refuseWaitingCalls(shardId, notLeaderError);
+    }
+
+    /** Asserts what holds between two calls or messages, and changes nothing. */
+    private void checkInvariants() {
+        pipeline.checkInvariants();
+        links.checkInvariants();
+        loans.checkInvariants();
+        executor.checkInvariants();
     }
 
     private long getNextMoveStepNs() {

@@ -29,6 +29,10 @@ final class CreditWindow {
     private double sampledCallCount;
     private long sampledWaitNs;
 
+    int getQueuedCallCount() {
+        return queuedCallCount;
+    }
+
     boolean hasQueuedCalls() {
         return queuedCallCount > 0;
     }

@@ -158,6 +158,19 @@ final class FairQueue<C extends StreamConnection> {
         }
     }
 
+    long countQueuedBytes() {
+        return serviceOrder.stream().mapToLong(backlog -> backlog.byteCount).sum();
+    }
+
+    void checkInvariants() {
+        long activeBacklogCount = backlogsByConnection.values().stream()
+                .filter(backlog -> !backlog.isEmpty())
+                .count();
+        assert activeBacklogCount == serviceOrder.size() && isEmpty() == serviceOrder.isEmpty()
+                : "serviceOrder has " + serviceOrder.size() + " of activeBacklogCount=" + activeBacklogCount
+                        + ", with queuedCallCount=" + queuedCallCount;
+    }
+
     private byte @Nullable [] findArrivalRefusal(@Nullable Backlog<C> backlog, QueuedFrame<C> frame) {
         if (frame.calls.getTimeoutMs() < 0) {
             return TIMED_OUT;

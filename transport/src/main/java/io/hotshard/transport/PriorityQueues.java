@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,19 @@ final class PriorityQueues<C extends StreamConnection> {
         sharedQueue.refuseAll(refusal, nowNs);
         hotQueues.forEach(hot -> hot.queue().refuseAll(refusal, nowNs));
         serviceOrder.clear();
+    }
+
+    /** Returns the shared queue and the hot ones. */
+    Stream<FairQueue<C>> streamQueues() {
+        return Stream.concat(Stream.of(sharedQueue), hotQueues.stream().map(HotQueue::queue));
+    }
+
+    void checkInvariants() {
+        streamQueues().forEach(FairQueue::checkInvariants);
+        long activeQueueCount =
+                hotQueues.stream().filter(hot -> !hot.queue().isEmpty()).count();
+        assert activeQueueCount == serviceOrder.size()
+                : "serviceOrder has " + serviceOrder.size() + " of activeQueueCount=" + activeQueueCount;
     }
 
     private boolean isHot(int slot, int addedCallCount) {

@@ -8,7 +8,9 @@ import io.hotshard.protocol.ReadLimits;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * The receiving half of all streams of calls to one shard, at its leader or at a relay. It queues calls in undecoded
@@ -32,6 +34,9 @@ public final class StreamReceiver<C extends StreamConnection> {
     private static final long HIGH_PRIORITY_OVERLOAD_HOLD_NS = 5_000_000_000L;
 
     private static final long SWEEP_INTERVAL_NS = 100_000_000;
+
+    /** Tests and the simulator enable assertions, and a node does not. */
+    private static final boolean CHECKS_INVARIANTS = StreamReceiver.class.desiredAssertionStatus();
 
     private final IntPredicate isHighPriority;
     private final ServiceTimer serviceTimer = new ServiceTimer();
@@ -194,6 +199,9 @@ public final class StreamReceiver<C extends StreamConnection> {
             updateReadLimits(nowNs);
             removeIdleState(nowNs);
             updateOverload(nowNs);
+            if (CHECKS_INVARIANTS) {
+                checkInvariants();
+            }
         }
         return deadlineNs;
     }
@@ -263,6 +271,34 @@ public final class StreamReceiver<C extends StreamConnection> {
         backlogMonitor.recordSample(
                 getBacklogCallCount(), totals.refusedCallCount, serviceTimer.getServiceDurationNs(nowNs), nowNs);
         answers.setOverloaded(leaderOverloaded || backlogMonitor.isOverloaded(nowNs));
+    }
+
+    /** Asserts that the totals equal the sums over the queues, and over the streams. */
+    private void checkInvariants() {
+        highPriority.checkInvariants();
+        normalPriority.checkInvariants();
+        List<FairQueue<C>> queues = Stream.concat(highPriority.streamQueues(), normalPriority.streamQueues())
+                .toList();
+        assert totals.queuedCallCount
+                                == queues.stream()
+                                        .mapToInt(FairQueue::getQueuedCallCount)
+                                        .sum()
+                        && totals.queuedBytes
+                                == queues.stream()
+                                        .mapToLong(FairQueue::countQueuedBytes)
+                                        .sum()
+                : "the queues disagree with queuedCallCount=" + totals.queuedCallCount + " or queuedBytes="
+                        + totals.queuedBytes;
+        long streamCallCount = 0;
+        long streamBacklogCallCount = 0;
+        for (InboundStream<C> stream : streamsByConnection.values()) {
+            streamCallCount += stream.getWindow(Priority.HIGH).getQueuedCallCount()
+                    + stream.getWindow(Priority.NORMAL).getQueuedCallCount();
+            streamBacklogCallCount += stream.getBacklogCallCount();
+        }
+        assert streamCallCount == totals.queuedCallCount && streamBacklogCallCount == senderBacklogCallCount
+                : "the streams disagree with queuedCallCount=" + totals.queuedCallCount + " or senderBacklogCallCount="
+                        + senderBacklogCallCount;
     }
 
     private PriorityQueues<C> getQueues(Priority priority) {

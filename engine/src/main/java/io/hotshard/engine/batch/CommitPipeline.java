@@ -297,6 +297,22 @@ public final class CommitPipeline {
         return batchesInFlight.size() < batchCount;
     }
 
+    public void checkInvariants() {
+        long index = 0;
+        long lastId = committedLastId;
+        for (Batch batch : batchesInFlight) {
+            assert batch.logged ? batch.requiredIndex > index && batch.lastId >= lastId : batch.requiredIndex >= index
+                    : "a batch with index=" + batch.requiredIndex + " and lastId=" + batch.lastId + " follows index="
+                            + index + " and lastId=" + lastId;
+            index = batch.requiredIndex;
+            lastId = batch.logged ? batch.lastId : lastId;
+        }
+        assert metadata.getLastId() >= lastId
+                : "the ID counter is " + metadata.getLastId() + " after a batch with lastId=" + lastId;
+        heap.checkBalance(
+                batchesInFlight.stream().mapToLong(batch -> batch.heapBytes).sum());
+    }
+
     private boolean isReleasable(Batch batch, long commitIndex, long confirmedRound) {
         if (batch.requiredIndex > commitIndex) {
             return false;

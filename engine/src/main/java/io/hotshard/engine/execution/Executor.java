@@ -248,6 +248,10 @@ public final class Executor {
         return scheduler.getFailingCalls();
     }
 
+    public void checkInvariants() {
+        parkedCalls.checkInvariants();
+    }
+
     public int getParkedCallCount() {
         return parkedCalls.getCallCount();
     }

@@ -84,6 +84,16 @@ final class ParkedCalls {
                 .findFirst();
     }
 
+    void checkInvariants() {
+        assert callCount >= exportCalls.size() && (callCount > 0 || parkedBytes == 0)
+                : "callCount=" + callCount + " has parkedBytes=" + parkedBytes + " and exportCount="
+                        + exportCalls.size();
+        if (callCount == 0) {
+            heap.checkBalance(0);
+            dueCallHeap.checkBalance(0);
+        }
+    }
+
     /** The earlier calls can wait for rows that an unavailable borrower has, and must not block the shard's other rows. */
     private int updateEarlierBytes(int shardId) {
         int byteCount = Math.min(earlierBytesByShardId.get(shardId), loans.countChargedBytes(shardId));

@@ -75,7 +75,14 @@ public final class HeapAccount implements AutoCloseable {
         return closed;
     }
 
+    /** Asserts that the account has the bytes which its user holds. */
+    public void checkBalance(long heldBytes) {
+        assert closed || usedBytes == heldBytes
+                : "an account has usedBytes=" + usedBytes + " for heldBytes=" + heldBytes;
+    }
+
     private void reportBytes() {
+        assert usedBytes >= 0 : "an account has usedBytes=" + usedBytes;
         pool.usedBytes.addAndGet(usedBytes - reportedBytes);
         reportedBytes = usedBytes;
     }

@@ -35,6 +35,10 @@ final class OpenSegments {
             return copiedBytes + lazyBytes;
         }
 
+        int getCopiedBytes() {
+            return copiedBytes;
+        }
+
         /** Returns the length of the message's encoding. */
         int addMessage(LinkMessage message) {
             int entryOffset = startEntry();

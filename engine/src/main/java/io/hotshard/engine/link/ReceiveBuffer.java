@@ -152,6 +152,19 @@ final class ReceiveBuffer {
         requestedSequence = NO_REQUEST;
     }
 
+    void checkInvariants() {
+        assert laterSegments == null || laterSegments.firstKey() > nextSequence
+                : "a later segment is not above nextSequence=" + nextSequence;
+        long laterBytes = laterSegments == null
+                ? 0
+                : laterSegments.values().stream()
+                        .mapToLong(BufferedSegment::heapBytes)
+                        .sum();
+        assert bufferedBytes == nextHeapBytes + laterBytes
+                : "bufferedBytes=" + bufferedBytes + " for nextHeapBytes=" + nextHeapBytes + " and laterBytes="
+                        + laterBytes;
+    }
+
     private boolean containsSegment(long sequence) {
         return sequence == nextSequence
                 ? hasNextSegment()
@@ -197,7 +210,7 @@ final class ReceiveBuffer {
         }
     }
 
-    private long getChargedBytes() {
+    long getChargedBytes() {
         return bufferedBytes > SendWindow.UNCHARGED_BYTES ? bufferedBytes : 0;
     }
 

@@ -90,10 +90,7 @@ final class SendBuffer {
         }
         if (!header.hasDroppedSegments()
                 && !retransmissionDelay.tryAdmitRepetition(
-                        firstSequence,
-                        gapEndSequence,
-                        countBytes(firstSegment, gapEndSequence - firstSequence),
-                        nowNs)) {
+                        firstSequence, gapEndSequence, countBytes(gapEndSequence - firstSequence), nowNs)) {
             return;
         }
         if (window.isExpired()) {
@@ -144,8 +141,27 @@ final class SendBuffer {
         acknowledgeSegments(endSequence);
     }
 
-    private static long countBytes(Segment firstSegment, long segmentCount) {
-        return Stream.iterate(firstSegment, segment -> Objects.requireNonNull(segment.next))
+    /** Returns what the segments have charged to {@link FlowControl#copyAccount}. */
+    long countCopiedBytes() {
+        return streamSegments().mapToLong(segment -> segment.copiedByteCount).sum();
+    }
+
+    void checkInvariants() {
+        assert firstSequence <= firstUnsentSequence && firstUnsentSequence <= endSequence
+                : "firstUnsentSequence=" + firstUnsentSequence + " is outside " + firstSequence + " to " + endSequence;
+        assert streamSegments().count() == endSequence - firstSequence
+                : "the segments are not those from firstSequence=" + firstSequence + " to endSequence=" + endSequence;
+        long sentBytes = countBytes(firstUnsentSequence - firstSequence);
+        assert sentBytes == window.getBytesInFlight()
+                : "sentBytes=" + sentBytes + " differs from bytesInFlight=" + window.getBytesInFlight();
+    }
+
+    private Stream<Segment> streamSegments() {
+        return Stream.iterate(firstSegment, Objects::nonNull, segment -> segment.next);
+    }
+
+    private long countBytes(long segmentCount) {
+        return streamSegments()
                 .limit(segmentCount)
                 .mapToLong(segment -> segment.maxBytes)
                 .sum();

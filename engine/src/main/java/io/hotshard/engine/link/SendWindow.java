@@ -69,6 +69,14 @@ final class SendWindow {
         }
     }
 
+    int getChargedBytes() {
+        return chargedBytes;
+    }
+
+    int getBytesInFlight() {
+        return bytesInFlight;
+    }
+
     private void updateCharge() {
         int newChargedBytes = awaitsAcknowledgement() && !isExpired ? bytesInFlight : 0;
         if (newChargedBytes != chargedBytes) {

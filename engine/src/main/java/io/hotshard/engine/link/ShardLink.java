@@ -100,6 +100,29 @@ public final class ShardLink {
         flushIfFull();
     }
 
+    long countCopiedBytes() {
+        return openSegment.getCopiedBytes() + outgoing.countCopiedBytes();
+    }
+
+    long getWindowChargeBytes() {
+        return window.getChargedBytes();
+    }
+
+    long getReceiveChargeBytes() {
+        return incoming.getChargedBytes();
+    }
+
+    void checkInvariants() {
+        outgoing.checkInvariants();
+        incoming.checkInvariants();
+        assert isFlushScheduled || !isAnswerDue : "shardId=" + shardId + " is due an answer, but no flush is scheduled";
+        assert isActive
+                        || isDeferred
+                        || history.hasConflict()
+                        || !(outgoing.hasUnsentSegments() || openSegment.getMaxBytes() > 0)
+                : "the link to shardId=" + shardId + " has unsent messages and no timer";
+    }
+
     private void encodeMessage(LinkMessage message) {
         flowControl.copyAccount.addBytes(openSegment.addMessage(message));
     }
@@ -187,6 +210,8 @@ public final class ShardLink {
             // Even the right node may have been elected only after the segments arrived.
             outgoing.markAllUnsent();
         } else if (previousTerm != senderTerm) {
+            assert senderTerm > previousTerm
+                    : "shardId=" + shardId + " went from term=" + previousTerm + " to " + senderTerm;
             rebuildCount++;
             announcedLineage = SchemaLineage.EMPTY;
             closeOpenSegment();

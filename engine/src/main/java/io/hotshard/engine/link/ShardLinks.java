@@ -340,6 +340,23 @@ public final class ShardLinks {
         }
     }
 
+    public void checkInvariants() {
+        List<ShardLink> links = List.copyOf(linksByShardId.values());
+        links.forEach(ShardLink::checkInvariants);
+        assert links.stream().filter(link -> link.isActive).count() == activeLinks.size()
+                        && links.stream().filter(link -> link.isDeferred).count() == deferredLinks.size()
+                : "the links' flags disagree with activeLinks or deferredLinks";
+        flowControl.windowAccount.checkBalance(
+                links.stream().mapToLong(ShardLink::getWindowChargeBytes).sum());
+        flowControl.receiveAccount.checkBalance(
+                links.stream().mapToLong(ShardLink::getReceiveChargeBytes).sum());
+        // The messages that wait for a commit are charged too.
+        if (pipeline.isIdle()) {
+            flowControl.copyAccount.checkBalance(
+                    links.stream().mapToLong(ShardLink::countCopiedBytes).sum());
+        }
+    }
+
     FlowControl getFlowControl() {
         return flowControl;
     }

@@ -54,4 +54,8 @@ final class BorrowedMemory {
             }
         }
     }
+
+    void checkBalance(long heldBytes) {
+        account.checkBalance(heldBytes);
+    }
 }

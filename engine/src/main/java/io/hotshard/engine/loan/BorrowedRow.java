@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A row or an interval of another shard. It is pending from its request until its grant, and then present until its return. */
 final class BorrowedRow extends TrackedRow implements BorrowedValue {
+    /** Only a grant leads to PRESENT, and only from PENDING. A returned row is PENDING again if a call still needs it. */
+    enum State {
+        UNUSED,
+        PENDING,
+        PRESENT
+    }
+
     private static final int SMALL_VALUE_BYTES = 48;
 
     long loanId;
@@ -116,6 +123,20 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
         return (valueArray == smallValue ? 0 : valueArray.length) + insertedRows.getHeapBytes();
     }
 
+    State getState() {
+        return group == null ? State.UNUSED : isPresent() ? State.PRESENT : State.PENDING;
+    }
+
+    void checkInvariants() {
+        checkClaimCounts();
+        long rowBit = 1L << rowIndex;
+        long stateRowMask = isPresent() ? getGroup().presentRowMask : getGroup().pendingRowMask;
+        assert (stateRowMask & getGroup().trackedRowMask & rowBit) != 0
+                : "the group of key=" + getKey() + " disagrees with state=" + getState();
+        assert getState() == State.PRESENT || (!isChanged && !isUnlogged && outboxKey == Outbox.NO_KEY)
+                : "key=" + getKey() + " has a change in state=" + getState();
+    }
+
     private void copyValue(byte[] value, int offset, int length) {
         if (length > valueArray.length) {
             setValueArray(new byte[length]);
@@ -155,6 +176,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     }
 
     void acceptGrant(Grant grant) {
+        assert getState() == State.PENDING : "key=" + getKey() + " is granted in state=" + getState();
         loanId = grant.loanId();
 
         copyValue(grant.values(), grant.getValueOffset(rowIndex), grant.getValueLength(rowIndex));

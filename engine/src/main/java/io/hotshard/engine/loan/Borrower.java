@@ -15,6 +15,7 @@ import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,33 @@ final class Borrower {
 
     int getPresentRowCount() {
         return presentRowCount;
+    }
+
+    void checkInvariants() {
+        List<RowGroup> groups = new ArrayList<>();
+        acquires.forEachGroup(groups::add);
+        Int2IntCounterMap pendingRowCountsByShardId = new Int2IntCounterMap(0);
+        int groupPresentRowCount = 0;
+        for (RowGroup group : groups) {
+            assert (group.pendingRowMask & group.presentRowMask) == 0
+                    : "acquireNumber=" + group.acquireNumber + " has a pending row that is present";
+            pendingRowCountsByShardId.addAndGet(group.owner.getShardId(), Long.bitCount(group.pendingRowMask));
+            groupPresentRowCount += Long.bitCount(group.presentRowMask);
+        }
+        assert presentRowCount == groupPresentRowCount
+                : "presentRowCount=" + presentRowCount + " differs from groupPresentRowCount=" + groupPresentRowCount;
+        long unacknowledgedBytes = 0;
+        for (RemoteOwner owner : ownersByShardId.values()) {
+            owner.checkInvariants(pendingRowCountsByShardId.get(owner.getShardId()));
+            unacknowledgedBytes += owner.returns.getUnacknowledgedBytes();
+        }
+        assert outbox.unacknowledgedBytes == unacknowledgedBytes
+                : "the outbox counts " + outbox.unacknowledgedBytes + " instead of unacknowledgedBytes="
+                        + unacknowledgedBytes;
+        rows.forEachRow(BorrowedRow::checkInvariants);
+        if (presentRowCount == 0) {
+            memory.checkBalance(0);
+        }
     }
 
     int countOutboxRows() {

@@ -171,6 +171,15 @@ final class Lender {
         return ownedRows;
     }
 
+    void checkInvariants() {
+        assert unsentLoan == null && returnedRows.isEmpty() : "an operation has ended without its grants";
+        loansById.values().forEach(loan -> {
+            assert loan.rowMask != 0 && loanCountsByShardId.containsKey(loan.borrowerShardId)
+                    : "loanId=" + loan.loanId + " has no lent row, or is not counted for its borrower";
+        });
+        ownedRows.checkInvariants();
+    }
+
     int countLentRows() {
         return loansById.values().stream()
                 .mapToInt(loan -> Long.bitCount(loan.rowMask))

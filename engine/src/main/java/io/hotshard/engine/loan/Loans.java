@@ -561,6 +561,12 @@ public final class Loans {
         return List.copyOf(shardIds);
     }
 
+    public void checkInvariants() {
+        assert !fences.isPending() || epochs.getEpochCount() == 0 : "a lending epoch is open while a fence is pending";
+        lender.checkInvariants();
+        borrower.checkInvariants();
+    }
+
     public int countLentRows() {
         return lender.countLentRows();
     }

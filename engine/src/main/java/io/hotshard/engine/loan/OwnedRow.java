@@ -8,6 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A row of this shard that {@link OwnedRows} tracks, or one request or loan of an interval. */
 final class OwnedRow extends TrackedRow {
+    /** A row leaves FREE for one of the other states, and returns to it from there. */
+    enum State {
+        /** No loan includes the row. */
+        FREE,
+        LENT,
+        /** The row waits for the return of a lent interval. */
+        COVERED
+    }
+
     /** Another shard's request for the row, which is at rowIndex of its acquire. */
     record Waiter(ShardLink link, long borrowerTerm, LoanMessage.Acquire acquire, int rowIndex) {
         /** Returns whether other, a request of the same shard, is this one again or an earlier one. */
@@ -65,6 +74,9 @@ final class OwnedRow extends TrackedRow {
     }
 
     void markCovered(OwnedRow interval) {
+        assert getState() == State.FREE && interval.getState() == State.LENT
+                : "key=" + getKey() + " in state=" + getState() + " cannot wait for an interval in state="
+                        + interval.getState();
         loan = interval.loan;
         coveringInterval = interval;
         setPresent(false);
@@ -122,5 +134,21 @@ final class OwnedRow extends TrackedRow {
                         ? CallTimestamps.NONE
                         : waiters.getFirst().acquire.timestamp());
         return waiter;
+    }
+
+    State getState() {
+        return loan == null ? State.FREE : isLent() ? State.LENT : State.COVERED;
+    }
+
+    void checkInvariants() {
+        checkClaimCounts();
+        assert isPresent() == (getState() == State.FREE)
+                : "key=" + getKey() + " has state=" + getState() + " and isPresent=" + isPresent();
+        OwnedRow lentRow = getAwaitedRow();
+        assert loan == null
+                        || (lentRow.loan == loan
+                                && (loan.rowMask & loan.trackedRowMask & (1L << lentRow.rowIndex)) != 0)
+                : "key=" + getKey() + " in state=" + getState() + " waits for a row that loanId=" + loan.loanId
+                        + " lacks";
     }
 }

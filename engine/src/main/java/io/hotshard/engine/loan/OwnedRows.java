@@ -120,6 +120,10 @@ final class OwnedRows {
         return rows;
     }
 
+    void checkInvariants() {
+        rowsByKey.forEachRow(OwnedRow::checkInvariants);
+    }
+
     private @Nullable OwnedRow findContainingInterval(KeyView key) {
         OwnedRow row = rowsByKey.findFirstInterval(key);
         while (row != null && !(row.isLent() && row.containsKey(key))) {

@@ -90,6 +90,14 @@ final class RemoteOwner {
         return !link.isReleased(group.linkSequence);
     }
 
+    /** groupRowCount is the number of pending rows in this owner's groups. */
+    void checkInvariants(int groupRowCount) {
+        returns.checkInvariants();
+        assert pendingRowCount == groupRowCount && (groupRowCount > 0 || chargedBytes == 0)
+                : "shardId=" + shardId + " has pendingRowCount=" + pendingRowCount + " and chargedBytes=" + chargedBytes
+                        + " for groupRowCount=" + groupRowCount;
+    }
+
     private void sendAcquire(RowGroup group) {
         group.linkSequence = link.getOpenSequence();
         link.sendMessage(group.createAcquire());

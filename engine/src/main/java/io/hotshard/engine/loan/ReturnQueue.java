@@ -198,6 +198,19 @@ final class ReturnQueue {
         return loans;
     }
 
+    long getUnacknowledgedBytes() {
+        return unacknowledgedBytes;
+    }
+
+    void checkInvariants() {
+        assert acknowledgedEntryNumber <= lastEntryNumber
+                        && awaitsAcknowledgement() == (firstSlot != NO_SLOT)
+                        && (awaitsAcknowledgement() || unacknowledgedBytes == 0)
+                : "ownerShardId=" + ownerShardId + " has acknowledged " + acknowledgedEntryNumber + " of "
+                        + lastEntryNumber + " entries, with firstSlot=" + firstSlot + " and unacknowledgedBytes="
+                        + unacknowledgedBytes;
+    }
+
     private OutboxEntry readEntry(int slot) {
         return outbox.readEntry(outbox.index.getRow(slot), outbox.index.getIndexInRow(slot));
     }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ final class RowTable<R extends TrackedRow> {
     @Nullable
     R findRow(KeyView key) {
         return mayContainPartition(key.partitionHash) ? searchBucket(key) : null;
+    }
+
+    @SuppressWarnings("unchecked")
+    void forEachRow(Consumer<R> action) {
+        for (TrackedRow firstRow : buckets) {
+            for (TrackedRow row = firstRow; row != null; row = row.nextInBucket) {
+                action.accept((R) row);
+            }
+        }
     }
 
     @SuppressWarnings("unchecked")

@@ -134,6 +134,18 @@ abstract class TrackedRow extends KeyInterval {
         }
     }
 
+    final void checkClaimCounts() {
+        int olderCount = 0;
+        int readyCount = 0;
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.next) {
+            olderCount += isOlderThanContender(claim) ? 1 : 0;
+            readyCount += claim.reservation.isReady() ? 1 : 0;
+        }
+        assert olderCount == olderClaimCount && readyCount == readyClaimCount
+                : "key=" + getKey() + " has olderClaimCount=" + olderClaimCount + " and readyClaimCount="
+                        + readyClaimCount + " instead of " + olderCount + " and " + readyCount;
+    }
+
     private void countClaim(RowClaim claim, int increment) {
         olderClaimCount += isOlderThanContender(claim) ? increment : 0;
         readyClaimCount += claim.reservation.isReady() ? increment : 0;

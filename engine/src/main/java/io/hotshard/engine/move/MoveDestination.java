@@ -25,6 +25,17 @@ import org.jspecify.annotations.Nullable;
  * the source may have logged the handoff: it asks each new leader of the source, until one activates or aborts it.
  */
 final class MoveDestination {
+    private enum State {
+        IDLE,
+        RECEIVING,
+        /** The present stream to the source carries a refusal of the incoming move, whose chunks stay parked. */
+        REFUSING;
+
+        boolean allowsTransitionTo(State next) {
+            return next != this && (this != IDLE || next == RECEIVING);
+        }
+    }
+
     private static final int MAX_BYTES_PER_STEP = 1024 * 1024;
 
     /** The chunks of the incoming move that wait until this shard can log them. The source bounds their size. */
@@ -34,9 +45,7 @@ final class MoveDestination {
     private final ShardLinks links;
     private final RangeCleaner cleaner;
     private @Nullable Incoming incoming;
-
-    /** Whether the present stream to the source carries a refusal of the incoming move. */
-    private boolean isRefusalSent;
+    private State state = State.IDLE;
 
     MoveDestination(MoveContext context, RangeCleaner cleaner) {
         this.context = context;
@@ -44,6 +53,7 @@ final class MoveDestination {
         this.cleaner = cleaner;
         this.incoming = context.table().readRecord(Incoming.class);
         if (incoming != null) {
+            transitionTo(State.RECEIVING);
             rebuildStream(links.getLink(incoming.range().shardId()));
         }
     }
@@ -68,7 +78,9 @@ final class MoveDestination {
         long moveId = getMoveId(link.getShardId());
         if (moveId != MoveMessage.NO_MOVE) {
             link.sendMessage(new Query(moveId));
-            isRefusalSent = false;
+            if (state == State.REFUSING) {
+                transitionTo(State.RECEIVING);
+            }
         }
     }
 
@@ -84,6 +96,7 @@ final class MoveDestination {
             fenceMoves(link.getShardId(), begin.moveId());
             context.ownership().getResultEpochs().startEpoch(begin.range());
             setIncoming(new Incoming(begin.moveId(), begin.range().withShardId(link.getShardId()), 0));
+            transitionTo(State.RECEIVING);
         }
         reportProgress(link, begin.moveId());
     }
@@ -110,15 +123,15 @@ final class MoveDestination {
 
     /** Returns whether move is refused. That happens before it could make any shard refuse calls. */
     private boolean refuseIfFull(Incoming move) {
-        if (!isRefusalSent) {
+        if (state == State.RECEIVING) {
             String reason = context.limits()
                     .findMoveRefusal(!context.ownership().getOwnedRanges().isEmpty());
             if (reason != null) {
-                isRefusalSent = true;
+                transitionTo(State.REFUSING);
                 links.sendAfterCommit(links.getLink(move.range().shardId()), new Refusal(move.moveId(), reason));
             }
         }
-        return isRefusalSent;
+        return state == State.REFUSING;
     }
 
     private void applyChunk(Incoming move, Chunk chunk) {
@@ -186,9 +199,15 @@ final class MoveDestination {
 
     private void endMove() {
         parkedChunks.clear();
-        isRefusalSent = false;
         setIncoming(null);
         setUnscannedRange(null);
+        transitionTo(State.IDLE);
+    }
+
+    private void transitionTo(State next) {
+        assert state.allowsTransitionTo(next) : "a move's destination cannot go from " + state + " to " + next;
+        assert (incoming == null) == (next == State.IDLE) : "state=" + next + " has incoming=" + incoming;
+        state = next;
     }
 
     private void setUnscannedRange(@Nullable ShardRange range) {

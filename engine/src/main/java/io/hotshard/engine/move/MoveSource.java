@@ -21,6 +21,24 @@ import org.slf4j.LoggerFactory;
  * with its term. After it, every leader of this shard sends the activation until the destination has confirmed it.
  */
 final class MoveSource {
+    private enum State {
+        IDLE,
+        COPYING,
+        /** The handoff is logged, and the present stream to the destination has no activation. */
+        HANDED_OFF,
+        /** The activation is sent, and the destination has yet to confirm it. */
+        ACTIVATING;
+
+        boolean allowsTransitionTo(State next) {
+            return switch (this) {
+                case IDLE -> next == COPYING;
+                case COPYING -> next == IDLE || next == HANDED_OFF;
+                case HANDED_OFF -> next == ACTIVATING || next == IDLE;
+                case ACTIVATING -> next == HANDED_OFF || next == IDLE;
+            };
+        }
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveSource.class);
 
     /** Each failed copy leaves request results on the destination until they expire, so it is repeated ever more rarely. */
@@ -37,7 +55,7 @@ final class MoveSource {
     private final Predicate<ShardRange> hasLentRows;
     private @Nullable RangeCopy copy;
     private @Nullable Handoff handoff;
-    private boolean isActivationSent;
+    private State state;
 
     /** Belongs to the present copy, or else to the handoff if this leader has logged it. */
     private @Nullable RangeFreeze freeze;
@@ -57,6 +75,7 @@ final class MoveSource {
         this.hasLentRows = context.hasLentRows();
         this.cleaner = cleaner;
         this.handoff = table.readRecord(Handoff.class);
+        this.state = handoff == null ? State.IDLE : State.HANDED_OFF;
     }
 
     @Nullable
@@ -95,12 +114,13 @@ final class MoveSource {
     }
 
     boolean startMove(ShardRange range, long nowNs) {
-        if (getRange() == null
+        if (state == State.IDLE
                 && range.shardId() != links.getLocalShardId()
                 && ownership.ownsRange(range)
                 && (!range.equals(failedRange) || nowNs >= restartNs)) {
             copy = new RangeCopy(ownership.allocateGeneration(metadata), range, context, nowNs);
             freeze = new RangeFreeze(copy, context);
+            transitionTo(State.COPYING);
         }
         return range.equals(getRange());
     }
@@ -109,8 +129,8 @@ final class MoveSource {
         if (copy != null) {
             continueCopy(copy, Objects.requireNonNull(freeze), nowNs);
         }
-        if (handoff != null && !isActivationSent) {
-            isActivationSent = true;
+        if (handoff != null && state == State.HANDED_OFF) {
+            transitionTo(State.ACTIVATING);
             links.sendAfterCommit(
                     links.getLink(handoff.range().shardId()),
                     new Activate(
@@ -134,8 +154,9 @@ final class MoveSource {
 
     void rebuildStream(ShardLink link) {
         if (isDestination(link)) {
-            isActivationSent = false;
-            if (copy != null) {
+            if (state == State.ACTIVATING) {
+                transitionTo(State.HANDED_OFF);
+            } else if (copy != null) {
                 copy.resendChunks();
             }
         }
@@ -174,6 +195,7 @@ final class MoveSource {
             freeze = null;
             handoff = null;
             table.writeRecord(Handoff.class, null);
+            transitionTo(State.IDLE);
         }
     }
 
@@ -186,10 +208,9 @@ final class MoveSource {
     /** Ends the copy, if there is one, without telling the destination. */
     void stopCopy() {
         if (copy != null) {
-            copy.close();
-            copy = null;
+            closeCopy(copy);
             freeze = null;
-            ownership.setFrozenRange(null);
+            transitionTo(State.IDLE);
         }
     }
 
@@ -215,7 +236,6 @@ final class MoveSource {
         current.continueCopy(nowNs);
         if (currentFreeze.isFrozen() && current.isComplete() && !hasLentRows.test(current.range)) {
             handOff(current);
-            freeze = currentFreeze;
         } else if (current.hasFailed(nowNs)) {
             failCopy(current, "the destination does not acknowledge it in time", nowNs);
         } else {
@@ -234,13 +254,28 @@ final class MoveSource {
     }
 
     private void handOff(RangeCopy current) {
-        stopCopy();
+        assert ownership.ownsRange(current.range) : "the source does not own range=" + current.range;
+        closeCopy(current);
         refusal = null;
         failedRange = null;
         ownership.storeClaim(new Claim(current.range, current.moveId));
         handoff = new Handoff(current.moveId, current.range);
         table.writeRecord(Handoff.class, handoff);
         cleaner.addMovedRange(current.range, current.moveId);
-        isActivationSent = false;
+        transitionTo(State.HANDED_OFF);
+    }
+
+    private void closeCopy(RangeCopy current) {
+        current.close();
+        copy = null;
+        ownership.setFrozenRange(null);
+    }
+
+    private void transitionTo(State next) {
+        assert state.allowsTransitionTo(next) : "a move's source cannot go from " + state + " to " + next;
+        assert (copy != null) == (next == State.COPYING)
+                        && (handoff != null) == (next == State.HANDED_OFF || next == State.ACTIVATING)
+                : "state=" + next + " has handoff=" + handoff + " and hasCopy=" + (copy != null);
+        state = next;
     }
 }

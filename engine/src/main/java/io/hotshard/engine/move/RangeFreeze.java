@@ -11,6 +11,18 @@ import java.util.function.ToLongFunction;
  * cause has ended, so a shard that is down costs the range one pause.
  */
 final class RangeFreeze {
+    private enum State {
+        SERVING,
+        /** Frozen until the destination has caught up with the changes. */
+        THROTTLED,
+        /** Frozen until the handoff, or a timeout. */
+        AWAITING_HANDOFF;
+
+        boolean allowsTransitionTo(State next) {
+            return next != this && (this != AWAITING_HANDOFF || next == SERVING);
+        }
+    }
+
     private static final long MIN_TIMEOUT_NS = 60_000_000;
 
     /** The return of a lent row needs commits of both shards, as a chunk does. */
@@ -23,8 +35,7 @@ final class RangeFreeze {
     private final Ownership ownership;
     private final ShardMetadata metadata;
     private final ToLongFunction<ShardRange> oldestLoanId;
-    private boolean frozen;
-    private boolean isHandoffDue;
+    private State state = State.SERVING;
     private int timeoutCount;
     private long startNs;
     private long nextHandoffAttemptNs;
@@ -41,7 +52,7 @@ final class RangeFreeze {
     }
 
     boolean isFrozen() {
-        return frozen;
+        return state != State.SERVING;
     }
 
     int getAttemptCount() {
@@ -53,34 +64,40 @@ final class RangeFreeze {
     }
 
     void updateFreeze(long nowNs) {
-        if (frozen && nowNs - Math.max(startNs, copy.getLastAcknowledgementNs()) >= computeTimeoutNs()) {
+        if (isFrozen() && nowNs - Math.max(startNs, copy.getLastAcknowledgementNs()) >= computeTimeoutNs()) {
             timeoutCount++;
             lastTimeoutNs = nowNs;
             lastOverdueLoanId = metadata.getLastId();
-            isHandoffDue = false;
             nextHandoffAttemptNs = nowNs + RETRY_INTERVAL_NS;
-            endFreeze();
-        } else if (frozen || copy.isAdvancingSince(lastTimeoutNs)) {
-            if (!isHandoffDue && copy.isScanAcknowledged() && nowNs >= nextHandoffAttemptNs) {
-                isHandoffDue = oldestLoanId.applyAsLong(copy.range) > lastOverdueLoanId;
-                nextHandoffAttemptNs = nowNs + RETRY_INTERVAL_NS;
-            }
-            long throttleBytes = copy.getThrottleBytes();
-            if (!isHandoffDue && copy.getChangeBytes() <= (frozen ? throttleBytes / 4 * 3 : throttleBytes)) {
-                endFreeze();
-            } else if (!frozen) {
-                frozen = true;
-                startNs = nowNs;
-                ownership.setFrozenRange(copy.range);
+            transitionTo(State.SERVING, nowNs);
+        } else if (state == State.THROTTLED || (state == State.SERVING && copy.isAdvancingSince(lastTimeoutNs))) {
+            State next = selectNextState(nowNs);
+            if (next != state) {
+                transitionTo(next, nowNs);
             }
         }
     }
 
-    private void endFreeze() {
-        if (frozen) {
-            frozen = false;
-            ownership.setFrozenRange(null);
+    private State selectNextState(long nowNs) {
+        if (copy.isScanAcknowledged() && nowNs >= nextHandoffAttemptNs) {
+            nextHandoffAttemptNs = nowNs + RETRY_INTERVAL_NS;
+            if (oldestLoanId.applyAsLong(copy.range) > lastOverdueLoanId) {
+                return State.AWAITING_HANDOFF;
+            }
         }
+        long maxChangeBytes = isFrozen() ? copy.getThrottleBytes() / 4 * 3 : copy.getThrottleBytes();
+        return copy.getChangeBytes() <= maxChangeBytes ? State.SERVING : State.THROTTLED;
+    }
+
+    private void transitionTo(State next, long nowNs) {
+        assert state.allowsTransitionTo(next) : "a range's freeze cannot go from " + state + " to " + next;
+        if (next == State.SERVING) {
+            ownership.setFrozenRange(null);
+        } else if (state == State.SERVING) {
+            startNs = nowNs;
+            ownership.setFrozenRange(copy.range);
+        }
+        state = next;
     }
 
     private long computeTimeoutNs() {
