@@ -73,13 +73,19 @@ The simulator with moving steal, 69 ordinary servers, repeated fans and 21 s for
 | The first version | 232; 400; 339 | 156; 258; 234 | 32; 41; 40 |
 | The faster one | 230; 348; 260 | 139; 217; 169 | 29; 65; 58 |
 
+## What remains
+
+`scripts/simulate rented-tour 120 1 3` ran once. No call failed, the audit passed, and the longest gap of a wallet shard was 1.3 s, at a survivor's restart. But while the zone was down,
+the seconds' paid p99 was 350 to 1,700 ms, so the test's limit of 500 fails. Each shard then needs both remaining replicas, and the survivors carry 1.5 times the packets.
+A leader can avoid a stolen machine then, but its commits cannot.
+
 ## What failed
 
 Each row is one seed in the simulator. Latencies are paid p50/p99 in ms.
 
 | Attempt | Without | With | Verdict |
 |---|---|---|---|
-| The leader dismisses a relay with 20 points more utilization than the median (the commit "Dismiss a relay whose machine has far less idle time than the others") | 99/282 | 96/252 | A second seed had 95/242 and 94/232, and a neighbor got all the dismissed relay's owners. On real servers, a relay with a whole core stolen never paused for over 16 ms. Removed. |
+| The leader dismisses a relay with 20 points more utilization than the median (4adb927a) | 99/282 | 96/252 | A second seed had 95/242 and 94/232, and a neighbor got all the dismissed relay's owners. On real servers, a relay with a whole core stolen never paused for over 16 ms. Removed. |
 | An owner closes its batch at once for a sale's grants | 100/302 | 99/297 | 26% more disk tasks. A single event had 56/170 and 53/169. |
 | Leaders that share relays close their batches at multiples of the interval | 88/212 | 87/210 | No gain. I had expected them to save the barrier's wait twice. |
 | Their interval is 12 ms instead of 16 | 88/212 | 80/202 | About 25% more frames at the relays, which have the least room after a zone's loss |
