@@ -24,6 +24,23 @@ The tests had covered one busy node among quiet ones, and that a cluster of busy
 
 `ChangeFeedScenarioTest` and `ArchiveSliceTest` check the choice among three busy nodes. `bench/tasks/consumer-cost.sh` measures the cost with one hot leader.
 
+## Measurements
+
+a27e94b8 ran `consumer-cost.sh --duration 14` on an idle 32-core machine: eight two-core nodes, 57,700 paid orders/s, the feed of all tables, and the archive in memory. All runs were valid.
+
+| Without; with both readers | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| The hot leader's node, in cores | 1.086; 1.080 | 1.014; 1.056 | 1.014; 1.082 |
+| Its followers' nodes | 1.13, 1.07; 1.12, 1.20 | 1.04, 1.04; 1.22, 1.25 | 1.11, 1.06; 1.12, 1.10 |
+| Paid p50, ms | 8.1; 11.3 | 9.2; 11.6 | 7.9; 13.7 |
+| Paid p99, ms | 18.4; 26.2 | 17.8; 27.9 | 14.5; 31.0 |
+| Lag of the feed, and of the archive, p99 in ms | 27, 3,478 | 31, 3,987 | 27, 2,983 |
+
+The leader's CPU time rose by 3.3% in the mean, and by more than the limit in one round. The earlier commit was not run again in this way, so the change's own gain is not isolated.
+
+**The limit of 15% for the p99 is missed.** The readers' work now lies on the other nodes, which also lend the wallets and already use over one of their two cores. The feed's reader also decodes 500,000 changes/s
+inside the generator's process. No run separated those two causes.
+
 ## Dividing the readers of a scenario
 
 On 300 servers, one feed reader and one archive worker on the coordinator fell two minutes behind. Each generator now runs one slice of the archive, whose slices share no shard.

@@ -47,6 +47,16 @@ Once compiled, one thread converted `import.sh`'s orders at these rates, in thre
 
 So a row costs about the same in both formats, and CSV's rate in bytes is lower mostly because its rows are shorter: 150 MB/s of it are 2.3 million rows/s.
 
+On an idle 32-core machine with eight nodes and three replicas, a27e94b8 ran `import.sh 5000000` twice:
+
+| | After connecting | With the command's start of about 2.3 s |
+|---|---|---|
+| JSON Lines | 3.8 and 3.5 s, about 195 and 210 MB/s | 121 and 129 MB/s |
+| CSV | 6.2 and 5.7 s, about 52 and 57 MB/s | 37 and 40 MB/s |
+
+**CSV misses the target.** The same nodes took 1.4 million rows/s as JSON Lines and 0.9 million as CSV, so the limit is in the command. Even the former rate would be only 90 MB/s of CSV.
+The command was not profiled on that machine.
+
 `bench/tasks/migration.sh` imported 2 million fans with string keys in 10.7 s and 5 million orders in 24.4 s, with three replicas and the command on three cores, just after a deploy. It then found every
 fan by e-mail address during a sale of 58,824 seats, in 10.1 s. Both exports equalled the inputs.
 
