@@ -73,6 +73,16 @@ The simulator with moving steal, 69 ordinary servers, repeated fans and 21 s for
 | The first version | 232; 400; 339 | 156; 258; 234 | 32; 41; 40 |
 | The faster one | 230; 348; 260 | 139; 217; 169 | 29; 65; 58 |
 
+## On 60 real servers
+
+A build with the faster rule sold a fifth of the tour on 42 ordinary and 18 reserved servers, with four-core generators, and lost a zone at 50 s. These machines had little steal, 0.02 cores at the median,
+so the run does not show what that rule gains. Both audits passed.
+
+- The background's p99 was 65 ms, the longest gap of a wallet shard 262 ms, and the p99 of the generators' send lag 2.8 ms.
+- Uniform background of 7,300 calls/s per server had a p99 of 104 ms for 20 s.
+- The run was not valid, as it shed 217,000 calls before the fault. One hot shard had left a machine with 0.3 cores of steal for one that then lost 0.8. It stayed there for 24 s, while its recovered first node still
+  reported the [speed of its transfer](slow-leaders.md#what-failed). After a transfer under load, that limit now lasts 15 s instead of ten minutes, and four times as long with each repetition. This has not run on real servers.
+
 ## What remains
 
 `scripts/simulate rented-tour 120 1 3` ran once. No call failed, the audit passed, and the longest gap of a wallet shard was 1.3 s, at a survivor's restart. But while the zone was down,

@@ -27,6 +27,11 @@ final class SlowLeaderDetector {
     private static final int LOAD_INCREASE_FACTOR = 4;
 
     private static final long MIN_INCREASED_BYTES_PER_SECOND = 256 * 1024;
+
+    /** Steal moves within seconds, so after a transfer under load, the limit is shorter. Each further transfer multiplies it. */
+    private static final long FIRST_LOADED_SPEED_LIMIT_NS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final int SPEED_LIMIT_GROWTH_FACTOR = 4;
     /** The log's rate is an average with this time constant. */
     private static final double LOG_RATE_DECAY_NS = 1e9;
     /** Leadership returns to a replica that is at most this part of slowLeaderPercent slower. */
@@ -43,6 +48,7 @@ final class SlowLeaderDetector {
     private int speedBeforeLeading;
     private int speedLimit;
     private long speedLimitEndNs = Long.MIN_VALUE;
+    private long loadedLimitDurationNs;
     private double maxLimitedBytesPerSecond;
     private double logBytesPerSecond;
     private long lastReplicatedBytes;
@@ -117,7 +123,11 @@ final class SlowLeaderDetector {
 
     void recordTransfer(boolean needsCpu, long nowNs) {
         speedLimit = cpuSpeed.getAsInt();
-        speedLimitEndNs = nowNs + SPEED_LIMIT_NS;
+        long grownDurationNs = nowNs < speedLimitEndNs + SPEED_LIMIT_NS
+                ? Math.min(SPEED_LIMIT_NS, SPEED_LIMIT_GROWTH_FACTOR * loadedLimitDurationNs)
+                : 0;
+        loadedLimitDurationNs = needsCpu ? Math.max(FIRST_LOADED_SPEED_LIMIT_NS, grownDurationNs) : 0;
+        speedLimitEndNs = nowNs + (needsCpu ? loadedLimitDurationNs : SPEED_LIMIT_NS);
         // A slower leader logs less of the same load, so a transfer under load must not lift its own limit.
         maxLimitedBytesPerSecond = needsCpu
                 ? Double.POSITIVE_INFINITY
