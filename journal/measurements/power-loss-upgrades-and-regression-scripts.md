@@ -10,6 +10,7 @@ Several checks at a time shared nine busy cores, so the nodes of the power and u
 On `6538c8e0`, 123 of 125 scripts passed. `operations/known-1.7-half-applied-after-recover` and `operations/known-2.2-one-empty-disk-and-restart` fail as on every
 release, because they assert more than the guarantees. Five of the 123 passed on a second run, on `7cdfd6cd`: the runner had given three the same scratch directory, and two needed
 the changes below. `zones/failure-scenarios` is a measurement on 15 nodes, and did not run.
+All 125 ran again on `502c8a77`, with the same verdicts and no repetition.
 
 Ten scripts ran as copies. Eight have the changes that [the earlier entry](correctness-checks.md#the-regression-scripts) lists:
 
@@ -45,9 +46,9 @@ journal, kills them and mounts again. Log segments and checkpoint intervals have
 | Four power losses of all four nodes, some just after one node's, during the next start or during `isolate`. The archive's worker is stopped throughout, and then continues without a gap from the retained logs. | 2 | 75 |
 | A power loss while arbiters vote for a dead node, which is declared destroyed and returns. Then one that destroys a disk. An archive runs. | 2 | 64 |
 | A power loss during the first start, after `deploy`, and during `add-node` and `remove-node`. The backup's disk loses power just after `backup`. | 2 | 53 |
-| Six rounds in which a node or a zone, and then further nodes, lose power during demotions, repairs and moves, on data of b781a51f | 1 | 30 |
+| Five or six rounds in which a node or a zone, and then further nodes, lose power during demotions, repairs and moves, once on data of b781a51f | 2 | 60 |
 | Two of a shard's disks are destroyed while the third is demoted. `--destroyed-nodes` refuses, and `--accept-data-loss` repeats no order ID. The archive's first interval restores up to its last millisecond. | 1 | 12 |
-| Each release writes, isolates, is backed up and loses power under load, and is upgraded and finalized. Before that, one upgraded node exits with code 78, and restarts with its old release. | 1 each | 132 |
+| Each release writes, isolates, is backed up and loses power under load, and is upgraded and finalized. Before that, one upgraded node exits with code 78, and restarts with its old release. | 1 each, and 2 for b781a51f | 187 |
 | All four releases in turn, each with its ticketing jar deployed | 2 | 183 |
 | Three power losses during the first starts of an upgrade, with one node down that is then declared destroyed. Further ones hit the archive's disk, `upgrade finalize`, and a cluster into which a cut is restored. | 1 for each release | 104 |
 
