@@ -8,6 +8,7 @@ import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.cluster.tree.Summary;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ public final class ClusterView {
     private final Map<Integer, Long> lastHotTimesMs = new HashMap<>();
     private final Map<Integer, ReportedSize> sizesByShardId = new HashMap<>();
     private final Map<ReplicaId, Long> lastUnreachableTimesMs = new HashMap<>();
+    private final Set<ReplicaId> requestedRepairs = new LinkedHashSet<>();
     private final MoveBackoff moveBackoff;
     private Summary summary = new Summary(List.of(), 0, List.of());
     private boolean rerouting;
@@ -164,6 +166,18 @@ public final class ClusterView {
     /** Returns the time of a recent {@link #recordUnreachableReplica}, or Long.MIN_VALUE. */
     long getLastUnreachableTimeMs(int shardId, int nodeId) {
         return lastUnreachableTimesMs.getOrDefault(new ReplicaId(shardId, nodeId), Long.MIN_VALUE);
+    }
+
+    /** Has the next plan replace a lost replica, without a repair delay and even during an outage. */
+    void requestRepair(ReplicaId replica) {
+        requestedRepairs.add(replica);
+    }
+
+    /** Returns and forgets the arguments of {@link #requestRepair}. */
+    List<ReplicaId> takeRequestedRepairs() {
+        List<ReplicaId> replicas = List.copyOf(requestedRepairs);
+        requestedRepairs.clear();
+        return replicas;
     }
 
     MoveBackoff getMoveBackoff() {

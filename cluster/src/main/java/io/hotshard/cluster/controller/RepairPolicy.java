@@ -49,6 +49,11 @@ final class RepairPolicy implements Policy {
                 replaceReplica(view, plan, shard, lostNodeIds.getFirst(), _ -> true);
             }
         }
+        for (ReplicaId replica : view.takeRequestedRepairs()) {
+            if (isDataReplica(plan.getState(), replica)) {
+                replaceReplica(view, plan, plan.getState().getShard(replica.shardId()), replica.nodeId(), _ -> true);
+            }
+        }
         Set<Integer> saleNodeIds = SaleNodes.selectNodeIds(plan.getState());
         for (ShardRecord shard : plan.getState().getShards()) {
             // A change in progress is redirected too, since it cannot finish while its learner is dead or has no room.
@@ -70,9 +75,13 @@ final class RepairPolicy implements Policy {
         growDirectory(view, plan);
     }
 
-    /** Implements {@link Command.PrepareStop}. Throws IllegalArgumentException, and changes nothing, unless all repairs can start. */
+    /**
+     * Implements {@link Command.PrepareStop}. Throws IllegalArgumentException, and changes nothing, unless all replicas have a
+     * destination. If that is an arbiter's node, this command only withdraws the arbiter, and a later one starts the repair.
+     */
     static void prepareStop(ClusterView view, Plan plan, NodeRecord node) {
         Plan trial = new Plan(plan.getState());
+        List<ReplicaId> blockedReplicas = new ArrayList<>();
         for (ShardRecord shard : plan.getState().getShardsOnNode(node.nodeId())) {
             LeaderReport leader = view.findLeader(shard.shardId());
             if (leader == null) {
@@ -90,15 +99,22 @@ final class RepairPolicy implements Policy {
             boolean dependsOnNode = shard.getDataNodeIds().contains(node.nodeId())
                     && !lostNodeIds.isEmpty()
                     && lostNodeIds.size() >= (shard.getDataNodeIds().size() - 1) / 2;
-            if (dependsOnNode && !tryReplaceReplica(view, trial, shard, leader, lostNodeIds.getFirst(), _ -> true)) {
+            if (!dependsOnNode || tryReplaceReplica(view, trial, shard, leader, lostNodeIds.getFirst(), _ -> true)) {
+                continue;
+            }
+            if (findNodeWithRoom(view, trial.getState(), shard, listOccupiedNodeIds(view, trial.getState(), shard)).isEmpty()) {
                 throw new InsufficientNodesException(
                         "shardId=" + shard.shardId() + " needs nodeId=" + node.nodeId()
-                                + ", and no live machine without a replica or an arbiter of it has room for rowBytes="
+                                + ", and no live machine without a replica of it has room for rowBytes="
                                 + leader.load().rowBytes() + "; add a node first",
                         view.findUnresponsiveNodeIds(plan.getState()));
             }
+            // Only a demoted replica can take its vote back from an arbiter.
+            int lostNodeId = lostNodeIds.stream().filter(shard.replicas().demotedNodeIds()::contains).findFirst().orElse(lostNodeIds.getFirst());
+            blockedReplicas.add(new ReplicaId(shard.shardId(), lostNodeId));
         }
         trial.getState().getShards().forEach(plan::putShard);
+        blockedReplicas.forEach(view::requestRepair);
     }
 
     /** A learner's own copy can have used its space, so its replacement must have room even after such a copy. */
@@ -175,7 +191,7 @@ final class RepairPolicy implements Policy {
         if (!tryReplaceReplica(view, plan, shard, leader, oldNodeId, filter)
                 && !shard.replicas().listArbiterHostIds().isEmpty()
                 && !leader.reachableNodeIds().contains(oldNodeId)) {
-            findArbiterWithRoom(view, plan.getState(), shard)
+            findNodeWithRoom(view, plan.getState(), shard, shard.replicas().listArbiterHostIds())
                     .ifPresent(nodeId -> arbiters.vacateNode(view, plan, shard, oldNodeId, nodeId));
         }
     }
@@ -210,11 +226,21 @@ final class RepairPolicy implements Policy {
         return true;
     }
 
+    /** Returns the live nodes that host an arbiter of shard, or have yet to delete a former arbiter or replica. */
+    private static List<Integer> listOccupiedNodeIds(ClusterView view, ClusterState state, ShardRecord shard) {
+        return state.getNodes().stream()
+                .map(NodeRecord::nodeId)
+                .filter(nodeId -> view.isLive(nodeId) && !shard.replicas().getNodeIds().contains(nodeId))
+                .filter(nodeId -> shard.replicas().listArbiterHostIds().contains(nodeId)
+                        || view.getReport(nodeId).shardIds().contains(shard.shardId()))
+                .toList();
+    }
+
     /** In a small cluster, only the node of an arbiter can take the data. */
-    private static Optional<Integer> findArbiterWithRoom(ClusterView view, ClusterState state, ShardRecord shard) {
+    private static Optional<Integer> findNodeWithRoom(ClusterView view, ClusterState state, ShardRecord shard, List<Integer> nodeIds) {
         NodeSelector selector = new NodeSelector(view, state);
         Set<Integer> excludedNodeIds = shard.isIsolatedAutomatically() ? SaleNodes.selectNodeIds(state) : Set.of();
-        return shard.replicas().listArbiterHostIds().stream()
+        return nodeIds.stream()
                 .filter(nodeId -> state.getNode(nodeId).isActive())
                 .filter(nodeId ->
                         (shard.dedicated() || !state.getNode(nodeId).reserved()) && !excludedNodeIds.contains(nodeId))

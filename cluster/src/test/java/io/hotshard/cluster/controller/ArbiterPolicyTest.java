@@ -11,6 +11,7 @@ import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,24 @@ class ArbiterPolicyTest {
         model.deadNodeIds.add(getReplicas(model).dataNodeIds().getLast());
         model.runFor(25);
         assertTrue(getReplicas(model).dataNodeIds().contains(0));
+    }
+
+    @Test
+    void preparesAStopBeforeTheRepairDelayIfOnlyTheArbitersNodeIsFree() {
+        PolicyModel model = PolicyModel.createCluster(4, 1);
+        model.deadNodeIds.add(0);
+        model.runFor(5);
+        List<Integer> arbiterNodeIds = getReplicas(model).arbiterNodeIds();
+        assertEquals(1, arbiterNodeIds.size());
+        int nodeId = getReplicas(model).dataNodeIds().getLast();
+
+        for (int second = 0; second < 5; second++) {
+            model.applyCommand(new Command.PrepareStop(nodeId));
+            model.runFor(1);
+        }
+
+        assertEquals(Set.of(1, 2, 3), Set.copyOf(getReplicas(model).listMemberNodeIds()));
+        assertTrue(getReplicas(model).dataNodeIds().containsAll(arbiterNodeIds));
     }
 
     @Test

@@ -38,6 +38,7 @@ public final class AdminClient {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration COMMAND_REPEAT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(200);
     private final Surveyor surveyor;
     private final NodeHttpClient http;
@@ -143,15 +144,20 @@ public final class AdminClient {
         return waitForState(state -> state.getVersion() >= version && isDone.test(state), timeout);
     }
 
-    /** Submits {@link Command.PrepareStop}, and returns once no shard depends on nodeId. timeout applies to the copies, and again to the status. */
+    /**
+     * Repeats {@link Command.PrepareStop} until no shard depends on nodeId, since each command covers only the losses that the
+     * controller has noticed. timeout applies to each command's copies, and to the start of the last command.
+     */
     public void prepareStop(int nodeId, Duration timeout) throws IOException {
-        runCommand(
-                new Command.PrepareStop(nodeId),
-                state -> state.getShardsOnNode(nodeId).stream()
-                        .allMatch(shard -> shard.replicas().leavingNodeIds().isEmpty()),
-                timeout);
-        waitForStatus(
+        Predicate<ClusterState> hasCopied = state -> state.getShardsOnNode(nodeId).stream()
+                .allMatch(shard -> shard.replicas().leavingNodeIds().isEmpty());
+        waitUntil(
+                () -> {
+                    runCommand(new Command.PrepareStop(nodeId), hasCopied, timeout);
+                    return getClusterStatus();
+                },
                 status -> status.nodes().stream().allMatch(node -> node.nodeId() != nodeId || node.restartSafe()),
+                COMMAND_REPEAT_INTERVAL,
                 timeout);
     }
 
