@@ -132,6 +132,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Where a paid order's time goes](measurements/latency.md)
 - [An independent check of loans from several owners, arbiters and the schema lineage](measurements/loans-and-arbiters-check.md)
 - [The slow seconds of a long run](measurements/long-runs.md)
+- [A first reading of the manual, and faults during upgrades, in containers and in `prepare-stop`](measurements/manual-upgrades-and-containers.md)
 - [An independent test of the memory budget](measurements/memory-limits.md)
 - [String keys and import under faults](measurements/object-keys-and-import-faults.md)
 - [Tracing the slowest paid orders, and the start of a sale](measurements/one-machine-tail.md)
