@@ -25,7 +25,7 @@ Each node was a process of the release archive at e7c4d748, in its own network n
 "previous" and "next" ones were this release with another range in `ClusterVersions`. The upgrade from 0.3.0 used that release itself.
 
 HTTP workers deposited 1 cent into up to 24 wallets and read them, retrying with the same request ID. Deposits return distinct balances, so an independent checker could
-require each balance exactly once, and every result in real-time order. Five runs also had `hotshard check`, and six a change feed that had to end at the final balances.
+require each balance exactly once, and every result in real-time order. Five runs also had `hotshard check`, and seven a change feed that had to end at the final balances.
 
 | Scenario | Calls | Result |
 |---|---|---|

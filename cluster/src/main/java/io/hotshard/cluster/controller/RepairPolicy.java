@@ -102,7 +102,8 @@ final class RepairPolicy implements Policy {
             if (!dependsOnNode || tryReplaceReplica(view, trial, shard, leader, lostNodeIds.getFirst(), _ -> true)) {
                 continue;
             }
-            if (findNodeWithRoom(view, trial.getState(), shard, listOccupiedNodeIds(view, trial.getState(), shard)).isEmpty()) {
+            if (findNodeWithRoom(view, trial.getState(), shard, listOccupiedNodeIds(view, trial.getState(), shard))
+                    .isEmpty()) {
                 throw new InsufficientNodesException(
                         "shardId=" + shard.shardId() + " needs nodeId=" + node.nodeId()
                                 + ", and no live machine without a replica of it has room for rowBytes="
@@ -110,7 +111,10 @@ final class RepairPolicy implements Policy {
                         view.findUnresponsiveNodeIds(plan.getState()));
             }
             // Only a demoted replica can take its vote back from an arbiter.
-            int lostNodeId = lostNodeIds.stream().filter(shard.replicas().demotedNodeIds()::contains).findFirst().orElse(lostNodeIds.getFirst());
+            int lostNodeId = lostNodeIds.stream()
+                    .filter(shard.replicas().demotedNodeIds()::contains)
+                    .findFirst()
+                    .orElse(lostNodeIds.getFirst());
             blockedReplicas.add(new ReplicaId(shard.shardId(), lostNodeId));
         }
         trial.getState().getShards().forEach(plan::putShard);
@@ -230,14 +234,16 @@ final class RepairPolicy implements Policy {
     private static List<Integer> listOccupiedNodeIds(ClusterView view, ClusterState state, ShardRecord shard) {
         return state.getNodes().stream()
                 .map(NodeRecord::nodeId)
-                .filter(nodeId -> view.isLive(nodeId) && !shard.replicas().getNodeIds().contains(nodeId))
+                .filter(nodeId ->
+                        view.isLive(nodeId) && !shard.replicas().getNodeIds().contains(nodeId))
                 .filter(nodeId -> shard.replicas().listArbiterHostIds().contains(nodeId)
                         || view.getReport(nodeId).shardIds().contains(shard.shardId()))
                 .toList();
     }
 
     /** In a small cluster, only the node of an arbiter can take the data. */
-    private static Optional<Integer> findNodeWithRoom(ClusterView view, ClusterState state, ShardRecord shard, List<Integer> nodeIds) {
+    private static Optional<Integer> findNodeWithRoom(
+            ClusterView view, ClusterState state, ShardRecord shard, List<Integer> nodeIds) {
         NodeSelector selector = new NodeSelector(view, state);
         Set<Integer> excludedNodeIds = shard.isIsolatedAutomatically() ? SaleNodes.selectNodeIds(state) : Set.of();
         return nodeIds.stream()
