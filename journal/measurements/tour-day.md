@@ -107,3 +107,9 @@ It ran for 150 s, and lost the zone at 90 s. Its audit passed too.
 - Ordinary servers logged about 600 and 340 transfers of leadership in the two clusters' lives.
 - Next steps: profile a wallet server and a relay at the full rate, use more generators, recalibrate the simulator's costs and the packer's capacity from these runs,
   and give a node's followers its idle event loop.
+
+## A fifth of the tour on 60 servers
+
+**Questions.** The 300 servers' hot leaders had 8,000 to 10,500 packets/s whatever their load, which no run on one machine shows. Which connections carry them?
+Where do a hot node, a wallet server and a generator spend their time when each has the load that it has in the full tour? Do the changes that follow from that hold on these machines?
+The remaining machine time allows several runs of this size, and none on 300 servers.
