@@ -18,6 +18,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Call states, and the stages of the executor](design/call-states.md)
 - [The change feed](design/change-feed.md)
 - [Checkpoints](design/checkpoints.md)
+- [Old and new names](design/class-names.md)
 - [Clients echo the positions that they have seen](design/client-positions.md)
 - [The client](design/client.md)
 - [Cluster-wide settings](design/cluster-settings.md)

@@ -11,7 +11,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.Decoder;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
-import io.hotshard.client.core.Cancellations;
+import io.hotshard.client.core.CancellationCallFactory;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;
@@ -164,7 +164,8 @@ public final class HotshardClient implements AutoCloseable {
         CompletableFuture<Optional<Result<V>>> future = new CompletableFuture<>();
         selectDriver(function)
                 .submitCall(
-                        Cancellations.createCall(function, arguments, requestId, new CancellationCallback<>(future)),
+                        CancellationCallFactory.createCall(
+                                function, arguments, requestId, new CancellationCallback<>(future)),
                         TimeUnit.NANOSECONDS.convert(timeout));
         return future;
     }

@@ -25,7 +25,7 @@ final class HeldLinkProbes {
     }
 
     /** Passes the probes to leader, and returns whether there were any. */
-    boolean releaseProbes(Leader leader, long nowNs) {
+    boolean releaseProbes(ShardLeader leader, long nowNs) {
         removeExpiredProbes(nowNs);
         if (probesByShardId.isEmpty()) {
             return false;

@@ -7,13 +7,14 @@ import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.LoanMessage;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.move.MoveManager;
 import io.hotshard.engine.move.MoveMessage;
-import io.hotshard.engine.move.Moves;
 
 /** Shares a leader's links between loans and range moves. */
-record LinkDispatcher(Loans loans, Moves moves, Executor executor, ShardLineage lineage) implements LinkUser {
+record LinkDispatcher(LoanManager loans, MoveManager moves, Executor executor, ShardLineage lineage)
+        implements LinkUser {
     @Override
     public long prefetchMessage(ShardLink link, LinkMessage message) {
         return message instanceof LoanMessage loanMessage ? loans.prefetchMessage(link, loanMessage) : 0;

@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica's state machine. As a follower it applies committed effects and never runs a function. As the leader
- * it executes calls ahead of their commit, through a {@link Leader}. Shard thread only.
+ * it executes calls ahead of their commit, through a {@link ShardLeader}. Shard thread only.
  */
 public final class ShardEngine implements StateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardEngine.class);
@@ -68,7 +68,7 @@ public final class ShardEngine implements StateMachine {
     private Directory directory;
     private Catalog catalog;
     private LeaderSettings settings;
-    private @Nullable Leader leader;
+    private @Nullable ShardLeader leader;
     private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
     private long appliedBytes;
@@ -171,11 +171,11 @@ public final class ShardEngine implements StateMachine {
     /** A replica that does not lead drops the frame's messages; their sender finds the leader by probing. */
     public void receiveLinkFrame(int senderNodeId, byte[] frame) {
         LinkFrame decoded = LinkFrame.decodeFrame(frame);
-        if (leader == null || !leader.getHistories().isTermStarted()) {
+        if (leader == null || !leader.getHistoryTracker().isTermStarted()) {
             heldLinkProbes.holdProbe(senderNodeId, decoded, context.clock().getMonotonicNs());
         }
         if (leader != null) {
-            Leader receiver = leader;
+            ShardLeader receiver = leader;
             changeState(() -> receiver.receiveLinkFrame(senderNodeId, decoded));
         }
     }
@@ -188,14 +188,14 @@ public final class ShardEngine implements StateMachine {
 
     public void handlePeerDisconnect(int nodeId) {
         if (leader != null) {
-            leader.getHistories().getWitnessCheck().handleDisconnect(nodeId);
+            leader.getHistoryTracker().getWitnessCheck().handleDisconnect(nodeId);
         }
     }
 
     /** Makes a leader stop waiting for the witnesses among nodeIds, which an operator has declared destroyed. */
     public void waiveWitnesses(List<Integer> nodeIds) {
         if (leader != null) {
-            leader.getHistories().getWitnessCheck().waiveWitnesses(nodeIds);
+            leader.getHistoryTracker().getWitnessCheck().waiveWitnesses(nodeIds);
         }
     }
 
@@ -240,7 +240,7 @@ public final class ShardEngine implements StateMachine {
     }
 
     public HistoryStatus getHistoryStatus() {
-        return leader == null ? HistoryStatus.NONE : leader.getHistories().getStatus();
+        return leader == null ? HistoryStatus.NONE : leader.getHistoryTracker().getStatus();
     }
 
     /** Returns the shards that have sent nothing since a probe at timeNs or earlier. */
@@ -250,7 +250,8 @@ public final class ShardEngine implements StateMachine {
 
     /** Starts a recovery epoch above every term that this shard is known to have lost. */
     public void acceptDataLoss() {
-        replica.startRecoveryEpoch(leader == null ? 0 : leader.getHistories().findHighestLostTerm());
+        replica.startRecoveryEpoch(
+                leader == null ? 0 : leader.getHistoryTracker().findHighestLostTerm());
     }
 
     public void updateSettings(LeaderSettings newSettings) {
@@ -300,7 +301,7 @@ public final class ShardEngine implements StateMachine {
         deadlineNs = Math.min(deadlineNs, heldProbes.releaseProbes(isElected() ? Long.MAX_VALUE : nowNs, probeHandler));
         if (leader != null) {
             deadlineNs = Math.min(deadlineNs, leader.finishSlice(canExecute(leader, nowNs)));
-            if (leader.getHistories().isTermStarted() && heldLinkProbes.releaseProbes(leader, nowNs)) {
+            if (leader.getHistoryTracker().isTermStarted() && heldLinkProbes.releaseProbes(leader, nowNs)) {
                 deadlineNs = nowNs;
             }
         } else if (!queue.isEmpty() && !isElected()) {
@@ -334,7 +335,7 @@ public final class ShardEngine implements StateMachine {
             LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
         }
         changeState(() -> {
-            leader = new Leader(
+            leader = new ShardLeader(
                     context, () -> directory, term, replica, witnesses, queue, callStatistics, pipelineStatistics);
             leader.updateCatalog(catalog);
             leader.updateSettings(settings);
@@ -347,7 +348,7 @@ public final class ShardEngine implements StateMachine {
             if (!RateLimitedLog.isThreadMuted()) {
                 LOGGER.info("shardId={} is no longer led by this node; commitIndex={}", context.shardId(), commitIndex);
             }
-            Leader deposed = leader;
+            ShardLeader deposed = leader;
             changeState(() -> deposed.stepDown(commitIndex, createNotLeaderError()));
             leader = null;
             context.heap().closeAccounts();
@@ -365,11 +366,11 @@ public final class ShardEngine implements StateMachine {
         return new EngineStatistics(
                 queue.getBacklogCallCount(),
                 leader == null ? 0 : leader.getParkedCallCount(),
-                leader == null ? 0 : leader.getLoans().countLentRows(),
-                leader == null ? 0 : leader.getLoans().countBorrowedRows(),
-                leader == null ? 0 : leader.getLoans().countUnacknowledgedReturns(),
-                leader == null ? List.of() : leader.getLoans().listBorrowerShardIds(),
-                leader == null ? EarlyGrantStatus.NONE : leader.getLoans().getEarlyGrantStatus(),
+                leader == null ? 0 : leader.getLoanManager().countLentRows(),
+                leader == null ? 0 : leader.getLoanManager().countBorrowedRows(),
+                leader == null ? 0 : leader.getLoanManager().countUnacknowledgedReturns(),
+                leader == null ? List.of() : leader.getLoanManager().listBorrowerShardIds(),
+                leader == null ? EarlyGrantStatus.NONE : leader.getLoanManager().getEarlyGrantStatus(),
                 context.store().isLoadingRows()
                         ? 0
                         : IdEpochs.getEpoch(
@@ -410,7 +411,7 @@ public final class ShardEngine implements StateMachine {
         return function != null && function.getPriority() == Priority.HIGH;
     }
 
-    private boolean canExecute(Leader currentLeader, long nowNs) {
+    private boolean canExecute(ShardLeader currentLeader, long nowNs) {
         return nowNs >= stalledUntilNs && !replica.isTransferringLeadership() && !currentLeader.isCatalogStale();
     }
 

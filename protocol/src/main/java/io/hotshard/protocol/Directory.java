@@ -105,7 +105,7 @@ public final class Directory {
         return replicaNodeIdsByShard.get(shardId);
     }
 
-    /** Returns the nodes through which a crowd reaches the shard. In a very small cluster, one of them can lead it. */
+    /** Returns the nodes through which clients reach the shard at high fan-in. In a very small cluster, one of them can lead it. */
     public List<Integer> getRelayNodeIds(int shardId) {
         return relayCandidates.selectRelays(shardId, getReplicaNodeIds(shardId));
     }

@@ -54,7 +54,8 @@ public record RelayCandidates(
     List<Integer> selectRelays(int shardId, List<Integer> replicaNodeIds) {
         List<Integer> relayNodeIds = new ArrayList<>();
         int saleIndex = saleShardIds.indexOf(shardId);
-        // Most other crowds have a tenth of a sale's calls, and each further relay adds packets at their leader.
+        // Most other shards with high fan-in have a tenth of a sale's calls, and each further relay adds packets at
+        // their leader.
         int maxRelayCount =
                 saleIndex >= 0 ? getMaxRelayCount() : Math.max(SMALL_CLUSTER_RELAY_COUNT, getMaxRelayCount() / 2);
         if (saleIndex >= 0) {

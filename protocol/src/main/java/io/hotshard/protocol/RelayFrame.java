@@ -9,13 +9,13 @@ import java.util.List;
  * A frame to or from a relay, or a notice about relays.
  *
  * <pre>
- * header kind:1 argument:8 crowdLoad:4 payload
+ * header kind:1 argument:8 fanInLoad:4 payload
  * </pre>
  *
- * @param crowdLoad 0 unless the sender has a crowd. From a busy node, its load. In DECLINE, the least load of a node for which the relay still works.
+ * @param fanInLoad 0 unless the sender has high fan-in. From a busy node, its load. In DECLINE, the least load of a node for which the relay still works.
  */
 @SuppressWarnings("ArrayRecordComponent") // payload is immutable once sent, and frames are not compared.
-public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, byte[] payload) {
+public record RelayFrame(Kind kind, int shardId, long argument, int fanInLoad, byte[] payload) {
     private static final Kind[] KINDS = Kind.values();
     private static final int HEADER_BYTES = Frames.HEADER_BYTES + 1 + Long.BYTES + Integer.BYTES;
 
@@ -63,7 +63,7 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
         Frames.writeHeader(writer, FrameType.RELAY, shardId);
         writer.writeByte(kind.ordinal());
         writer.writeLong(argument);
-        writer.writeInt(crowdLoad);
+        writer.writeInt(fanInLoad);
         writer.writeBytes(payload);
         return writer.getArray();
     }
@@ -73,13 +73,13 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
         ByteReader reader = Frames.readBody(frame);
         Kind kind = reader.readEnum(KINDS);
         long argument = reader.readLong();
-        int crowdLoad = reader.readInt();
+        int fanInLoad = reader.readInt();
         byte[] payload = reader.readBytes(reader.getRemainingBytes());
         if (!kind.payloadTypes.isEmpty()
                 && (!kind.payloadTypes.contains(Frames.getType(payload)) || Frames.getShardId(payload) != shardId)) {
             throw new MalformedDataException("the payload of kind=" + kind + " is not a frame of type="
                     + kind.payloadTypes + " for shardId=" + shardId);
         }
-        return new RelayFrame(kind, shardId, argument, crowdLoad, payload);
+        return new RelayFrame(kind, shardId, argument, fanInLoad, payload);
     }
 }

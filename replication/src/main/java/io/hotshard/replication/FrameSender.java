@@ -94,7 +94,7 @@ final class FrameSender {
         if (delayNs <= maxDelayNs) {
             minExcessiveRoundTripNs = Long.MAX_VALUE;
             long growthBytes = computeGrowthBytes(acknowledgedBytes, delayNs, maxDelayNs);
-            windowBytes = Math.min(windowBytes + growthBytes, SendWindow.MAX_BYTES);
+            windowBytes = Math.min(windowBytes + growthBytes, AppendWindow.MAX_BYTES);
             return;
         }
         congestionEndNs = context.getNowNs() + ELECTION_TIMEOUTS_PER_CONGESTION * context.electionTimeoutNs;

@@ -45,7 +45,7 @@ final class Replicator {
     private final Log log;
     private final int nodeId;
     private final boolean arbiter;
-    private final SendWindow window = new SendWindow();
+    private final AppendWindow window = new AppendWindow();
     private final FrameSender frameSender;
     private final FollowerClock clock;
     private final CatchUpThrottle throttle;

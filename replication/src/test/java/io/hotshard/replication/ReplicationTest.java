@@ -142,8 +142,8 @@ final class ReplicationTest {
         cluster.commitBatches(1);
         follower.setLogStalled(true);
         long startIndex = follower.log.getLastIndex();
-        cluster.commitBatches(2 * SendWindow.MAX_FRAME_COUNT);
-        assertEquals(startIndex + SendWindow.MAX_FRAME_COUNT, follower.log.getLastIndex());
+        cluster.commitBatches(2 * AppendWindow.MAX_FRAME_COUNT);
+        assertEquals(startIndex + AppendWindow.MAX_FRAME_COUNT, follower.log.getLastIndex());
         follower.setLogStalled(false);
         cluster.waitUntilConverged();
     }
@@ -153,7 +153,7 @@ final class ReplicationTest {
         follower.setLogStalled(true);
         long index = 0;
         for (int count = 0; count < 4; count++) {
-            index = leader.appendBatch(SendWindow.MAX_BYTES / 2);
+            index = leader.appendBatch(AppendWindow.MAX_BYTES / 2);
         }
         cluster.runForMs(20);
         assertEquals(index, leader.replica.getCommitIndex());
@@ -169,11 +169,11 @@ final class ReplicationTest {
 
     @Test
     void readsEntriesForSlowFollowerFromDiskAboveMaxCachedBytes() {
-        leader.replica.setMaxCachedBytes(SendWindow.MAX_BYTES / 2);
+        leader.replica.setMaxCachedBytes(AppendWindow.MAX_BYTES / 2);
         follower.setLogStalled(true);
         long index = 0;
         for (int count = 0; count < 4; count++) {
-            index = leader.appendBatch(SendWindow.MAX_BYTES / 2);
+            index = leader.appendBatch(AppendWindow.MAX_BYTES / 2);
         }
         cluster.runForMs(20);
         assertNull(leader.log.findCachedEntry(index - 1));

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The shape and settings of a simulated cluster.
  *
  * @param controlPlane null for a fixed placement, whose directory never runs
- * @param relayFramesPerSecond the threshold of the relay routers, or 0 if they never find a crowd
+ * @param relayFramesPerSecond the threshold of the relay routers, or 0 if they never detect high fan-in
  * @param heapBytes the size of each node's {@link HeapBudget}
  * @param maxLatencyMs the longest one-way delay of a frame without faults
  * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
  * @param scripted whether a test scripts single frames, which then reach their replicas inline. Without a control plane,
- *     such a cluster has no agents and so no witnesses. Without a relay threshold, its frames take no detours.
+ *     such a cluster has no agents and so no witnesses. Without a relay threshold, its frames take no indirect routes.
  */
 public record ClusterOptions(
         int nodeCount,
@@ -174,7 +174,7 @@ public record ClusterOptions(
         return !scripted || controlPlane != null;
     }
 
-    boolean allowsDetours() {
+    boolean allowsIndirectRoutes() {
         return !scripted || relayFramesPerSecond > 0;
     }
 

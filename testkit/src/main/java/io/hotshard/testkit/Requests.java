@@ -12,7 +12,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
-import io.hotshard.client.core.Cancellations;
+import io.hotshard.client.core.CancellationCallFactory;
 import io.hotshard.client.core.ExportCall;
 import io.hotshard.client.core.ExportRange;
 import java.nio.ByteBuffer;
@@ -240,7 +240,8 @@ public final class Requests {
         SimulatedClient client = clients.get(random.nextInt(minClientIndex, clients.size()));
         if (isCancellation) {
             client.submitCall(
-                    Cancellations.createCall(function, arguments, Objects.requireNonNull(requestId), callback),
+                    CancellationCallFactory.createCall(
+                            function, arguments, Objects.requireNonNull(requestId), callback),
                     timeoutNs);
         } else {
             client.submitCall(function, arguments, requestId, timeoutNs, callback);

@@ -149,7 +149,9 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
             throw new ErrorInjector.InjectedError();
         }
         ShardReplica replica = opener.openReplica(new ShardEnvironment(
-                wrapDevice(PeerNetwork.class, cluster.getOptions().allowsDetours() ? environment.network() : process),
+                wrapDevice(
+                        PeerNetwork.class,
+                        cluster.getOptions().allowsIndirectRoutes() ? environment.network() : process),
                 wrapDevice(Disk.class, environment.disk()),
                 wrapDevice(Clock.class, environment.clock()),
                 environment.random(),

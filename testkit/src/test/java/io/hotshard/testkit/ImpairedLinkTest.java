@@ -158,7 +158,7 @@ final class ImpairedLinkTest {
     }
 
     @Test
-    void startsDetourForExportAlone() {
+    void startsIndirectRouteForExportAlone() {
         requests.executeRequest(INCREMENT, createCommand(20, 60_000));
         List<Counter> expectedRows = requests.exportTable(COUNTERS);
         int leaderEndpoint = shard.findLeader().getNode().getEndpoint();

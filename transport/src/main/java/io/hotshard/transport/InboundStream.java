@@ -22,7 +22,7 @@ final class InboundStream<C extends StreamConnection> {
     /** Leaves space in a frame for the replies of one more batch. */
     private static final int FULL_FRAME_BYTES = Frames.MAX_NODE_FRAME_BYTES / 8;
 
-    /** Covers the HIGH calls of one client in a crowd during a stall and the next round of answers. */
+    /** Covers the HIGH calls of one client among many during a stall and the next round of answers. */
     private static final int MIN_HIGH_WINDOW_CALLS = 8;
 
     private static final long MAX_READ_PAUSE_NS = 1_000_000_000;

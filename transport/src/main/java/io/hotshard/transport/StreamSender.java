@@ -59,7 +59,7 @@ public final class StreamSender {
     /**
      * Returns the earliest time of the next burst. A receiver that is not busy may be distant, so bursts to it overlap,
      * at intervals that grow with their number. The first interval is a little longer than the receiver's, so that its
-     * answer usually comes first. Until the first answer they double, since a crowd may have started at the same time.
+     * answer usually comes first. Until the first answer they double, since many clients may have started at the same time.
      */
     public long getSendTimeNs() {
         SentFrame oldest = unackedFrames.peek();

@@ -112,7 +112,7 @@ public final class BenchCommand implements Subcommand {
         if (report == null) {
             return ExitCode.OK;
         }
-        System.out.print(Summary.formatReport(report));
+        System.out.print(SummaryFormatter.formatReport(report));
         if (feedLag == null) {
             writeOutput(report);
         } else {

@@ -44,7 +44,7 @@ public final class DemoCommand implements Subcommand {
             System.err.println("Console: " + formatConsoleUrl(nodes, plan));
             report = new Benchmark(nodes.getClusterFile(), nodes, null, 0, System.err).executeAllSteps(plan);
         }
-        System.out.print(Summary.formatReport(report));
+        System.out.print(SummaryFormatter.formatReport(report));
         return report.violations().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 

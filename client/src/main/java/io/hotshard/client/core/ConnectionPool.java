@@ -163,8 +163,8 @@ final class ConnectionPool {
         relayRanking.recordFailure(Objects.requireNonNull(directory).getZones().getZone(relay.getNodeId()));
     }
 
-    /** Returns whether both the application and the cluster have prepared for a crowd at shardId. */
-    boolean expectsCrowd(int shardId) {
+    /** Returns whether both the application and the cluster have prepared for high fan-in at shardId. */
+    boolean expectsHighFanIn(int shardId) {
         if (directory == null || !directory.hasReservedRelays(shardId)) {
             return false;
         }

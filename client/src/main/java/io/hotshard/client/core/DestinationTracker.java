@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Chooses where one shard's calls go: to its leader, or after a redirect, to a relay. A relay follows changes of leader
  * itself, so while one is in use, only the relay is watched and no replica is probed.
  *
- * <p>A client that expects a crowd starts at its relay, since the crowd's first frames would saturate the leader.
+ * <p>A client that expects high fan-in starts at its relay, since the clients' first frames would saturate the leader.
  *
- * <p>A follower whose leader this client cannot reach serves as a relay too. That detour lasts until a leader answers a
+ * <p>A follower whose leader this client cannot reach serves as a relay too. That indirect route lasts until a leader answers a
  * direct probe.
  */
 final class DestinationTracker {
@@ -43,13 +43,13 @@ final class DestinationTracker {
     private static final long HANDOVER_DRAIN_NS = MILLISECONDS.toNanos(400);
 
     /** Longer than a stall of a working leader, which would otherwise get its unanswered calls again. */
-    private static final long DETOUR_DELAY_NS = MILLISECONDS.toNanos(250);
+    private static final long INDIRECT_ROUTE_DELAY_NS = MILLISECONDS.toNanos(250);
 
     /** On a saturated link, the leader's bytes wait in the same queue as a follower's, and TCP sends them in bursts. */
-    private static final int DETOUR_DELAY_TO_ROUND_TRIP_RATIO = 4;
+    private static final int INDIRECT_ROUTE_DELAY_TO_ROUND_TRIP_RATIO = 4;
 
-    private static final long DETOUR_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(1_000);
-    private static final long NO_DETOUR = Long.MAX_VALUE;
+    private static final long INDIRECT_ROUTE_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(1_000);
+    private static final long NO_INDIRECT_ROUTE = Long.MAX_VALUE;
 
     private final int shardId;
     private final ConnectionPool pool;
@@ -71,7 +71,7 @@ final class DestinationTracker {
     private boolean relayProbed;
     private boolean isClientOverloaded;
     private boolean hasAdminCalls;
-    private long nextDetourProbeNs = NO_DETOUR;
+    private long nextIndirectRouteProbeNs = NO_INDIRECT_ROUTE;
     private long waitStartNs;
     /** Since when the leader has owed an answer. One that has answered a probe owes none until the next probe. */
     private long leaderSilenceStartNs;
@@ -92,7 +92,7 @@ final class DestinationTracker {
             leaderTracker = new LeaderTracker<>(shardId, replicas, nowNs);
             nodes.addAll(replicas);
         }
-        if (relay != null && nextDetourProbeNs == NO_DETOUR && !pool.canRelay(shardId, relay)) {
+        if (relay != null && nextIndirectRouteProbeNs == NO_INDIRECT_ROUTE && !pool.canRelay(shardId, relay)) {
             relay = null;
             restartWait(nowNs);
             startSelection(nowNs);
@@ -162,11 +162,11 @@ final class DestinationTracker {
         relayProbed = false;
     }
 
-    /** An export or a bulk call is relayed only as a detour. No node redirects an administrator, so this lasts. */
-    void avoidCrowdRelays(long nowNs) {
+    /** An export or a bulk call is relayed only as an indirect route. No node redirects an administrator, so this lasts. */
+    void avoidFanInRelays(long nowNs) {
         hasAdminCalls = true;
         selectionEndNs = Long.MIN_VALUE;
-        if (relay != null && nextDetourProbeNs == NO_DETOUR) {
+        if (relay != null && nextIndirectRouteProbeNs == NO_INDIRECT_ROUTE) {
             releaseRelay(nowNs);
         }
     }
@@ -174,13 +174,13 @@ final class DestinationTracker {
     /** See {@link LeaderTracker#poll}. */
     long poll(long nowNs, int searchCount) {
         isClientOverloaded = searchCount > LeaderTracker.MAX_UNLIMITED_SEARCH_COUNT;
-        if (relay == null && nowNs >= nextSelectionNs && (nowNs < selectionEndNs || expectsCrowd())) {
+        if (relay == null && nowNs >= nextSelectionNs && (nowNs < selectionEndNs || expectsHighFanIn())) {
             selectRelay(nowNs);
         }
         if (relay != null && relay.isReady() && nowNs >= relayDeadlineNs) {
             handleRelayTimeout(relay, nowNs);
         }
-        if (nowNs >= nextDetourProbeNs) {
+        if (nowNs >= nextIndirectRouteProbeNs) {
             probeDirectPaths(nowNs);
         }
         return isRelayed() ? relayDeadlineNs : leaderTracker.poll(nowNs, searchCount);
@@ -189,28 +189,28 @@ final class DestinationTracker {
     void handleNotice(NodeConnection node, RelayFrame notice, long nowNs) {
         switch (notice.kind()) {
             case REDIRECT -> {
-                leaderLoad = notice.crowdLoad();
+                leaderLoad = notice.fanInLoad();
                 startSelection(nowNs);
             }
             case OFFER -> {
                 if (relay == null
                         && (!isClientOverloaded || isLeaderUnreachable())
-                        && nowNs - leaderSilenceStartNs >= computeDetourDelayNs(notice, nowNs)
+                        && nowNs - leaderSilenceStartNs >= computeIndirectRouteDelayNs(notice, nowNs)
                         && !isLeaderSending(nowNs)) {
                     relay = node;
                     nodes.add(node);
-                    nextDetourProbeNs = nowNs;
+                    nextIndirectRouteProbeNs = nowNs;
                     restartWait(nowNs);
                 }
             }
             case RELEASE -> {
-                if (node == relay && nextDetourProbeNs == NO_DETOUR && !expectsCrowd()) {
+                if (node == relay && nextIndirectRouteProbeNs == NO_INDIRECT_ROUTE && !expectsHighFanIn()) {
                     releaseRelay(nowNs);
                 }
             }
             case DECLINE -> {
                 if (node == relay) {
-                    int maxDeclinedLoad = notice.crowdLoad() == 0 ? Integer.MAX_VALUE : notice.crowdLoad() - 1;
+                    int maxDeclinedLoad = notice.fanInLoad() == 0 ? Integer.MAX_VALUE : notice.fanInLoad() - 1;
                     leaderLoad = Math.min(leaderLoad, maxDeclinedLoad);
                     node.avoidAsRelay(maxDeclinedLoad, nowNs + MILLISECONDS.toNanos(notice.argument()));
                     leaveRelay(nowNs);
@@ -231,7 +231,7 @@ final class DestinationTracker {
         if (node == relay) {
             restartWait(nowNs);
         } else if (error == null || error.code() != ErrorCode.UNAVAILABLE) {
-            nextDetourProbeNs = NO_DETOUR;
+            nextIndirectRouteProbeNs = NO_INDIRECT_ROUTE;
             leaderSilenceStartNs = nowNs + LeaderTracker.LEADER_PROBE_DELAY_NS;
         }
     }
@@ -252,8 +252,8 @@ final class DestinationTracker {
         return new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, shardId, leaderNodeId, 0, frame).encodeFrame();
     }
 
-    private boolean expectsCrowd() {
-        return !hasAdminCalls && pool.expectsCrowd(shardId);
+    private boolean expectsHighFanIn() {
+        return !hasAdminCalls && pool.expectsHighFanIn(shardId);
     }
 
     private void releaseRelay(long nowNs) {
@@ -262,13 +262,13 @@ final class DestinationTracker {
         handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
     }
 
-    private static long computeDetourDelayNs(RelayFrame offer, long nowNs) {
+    private static long computeIndirectRouteDelayNs(RelayFrame offer, long nowNs) {
         long roundTripNs = ProbeTiming.computeRoundTripNs((int) offer.argument(), nowNs);
-        return Math.max(DETOUR_DELAY_NS, DETOUR_DELAY_TO_ROUND_TRIP_RATIO * roundTripNs);
+        return Math.max(INDIRECT_ROUTE_DELAY_NS, INDIRECT_ROUTE_DELAY_TO_ROUND_TRIP_RATIO * roundTripNs);
     }
 
     /**
-     * Many unresponsive shards suggest overload, which a detour would worsen by repeating calls. Once the leader's connection
+     * Many unresponsive shards suggest overload, which an indirect route would worsen by repeating calls. Once the leader's connection
      * has failed, its calls must be repeated anyway.
      */
     private boolean isLeaderUnreachable() {
@@ -277,7 +277,7 @@ final class DestinationTracker {
                 .stream().anyMatch(node -> node.getLastFailure() != null);
     }
 
-    /** A detour would share the slow link, and the abandoned replies would still precede its own. */
+    /** An indirect route would share the slow link, and the abandoned replies would still precede its own. */
     private boolean isLeaderSending(long nowNs) {
         NodeConnection leader = leaderTracker.getLeader();
         return leader != null && leader.isReceivingFrame(nowNs);
@@ -289,7 +289,7 @@ final class DestinationTracker {
     }
 
     private void probeDirectPaths(long nowNs) {
-        nextDetourProbeNs = nowNs + DETOUR_PROBE_INTERVAL_NS;
+        nextIndirectRouteProbeNs = nowNs + INDIRECT_ROUTE_PROBE_INTERVAL_NS;
         for (NodeConnection replica : leaderTracker.getNodes()) {
             replica.ensureOpen(nowNs);
             if (replica != relay && replica.isReady()) {
@@ -319,7 +319,7 @@ final class DestinationTracker {
 
     private void leaveRelay(long nowNs) {
         relay = null;
-        nextDetourProbeNs = NO_DETOUR;
+        nextIndirectRouteProbeNs = NO_INDIRECT_ROUTE;
         restartWait(nowNs);
         startSelection(nowNs);
         handoverEndNs = Long.MIN_VALUE;

@@ -106,7 +106,7 @@ final class ShardRoute {
     void enqueueCall(PendingCall<?> call, long nowNs) {
         call.shardId = shardId;
         if (call.requiresAdminToken()) {
-            tracker.avoidCrowdRelays(nowNs);
+            tracker.avoidFanInRelays(nowNs);
         }
         getQueue(call.getPriority()).addCall(call, nowNs);
     }

@@ -255,7 +255,7 @@ class FailoverTest {
     }
 
     @Test
-    void takesDetourPromptlyAfterReadOfPartialFrameOnFastLink() {
+    void usesIndirectRoutePromptlyAfterReadOfPartialFrameOnFastLink() {
         FakeCluster cutCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         cutCluster.submitCall(1);
         cutCluster.advanceMs(50);
@@ -278,7 +278,7 @@ class FailoverTest {
     }
 
     @Test
-    void takesNoDetourInPauseAfterFrameThatArrivedSlowly() {
+    void usesNoIndirectRouteInPauseAfterFrameThatArrivedSlowly() {
         FakeCluster slowCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         slowCluster.leaderScript = attempt -> null;
         slowCluster.submitCall(1);
@@ -304,7 +304,7 @@ class FailoverTest {
     }
 
     @Test
-    void takesNoDetourWhileLeaderSendsFrame() {
+    void usesNoIndirectRouteWhileLeaderSendsFrame() {
         FakeCluster slowCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         slowCluster.leaderScript = attempt -> null;
         FakeCluster.Completion completion = slowCluster.submitCall(1);

@@ -26,7 +26,7 @@ import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.ControlMessage.Update;
 import io.hotshard.cluster.tree.ControlMessage.UpdateRequest;
-import io.hotshard.cluster.tree.Subtree;
+import io.hotshard.cluster.tree.PollingSubtree;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.cluster.tree.Uplink;
 import io.hotshard.engine.context.ClientConnection;
@@ -71,7 +71,7 @@ public final class NodeAgent {
     private final FileTasks fileTasks;
     private final ReplicaSupervisor replicas;
     private final ReportBuilder reports;
-    private final Subtree subtree;
+    private final PollingSubtree subtree;
     private final Uplink uplink;
     private final CommandSender commands;
     private final HotPartitionCopies hotPartitions;
@@ -105,7 +105,7 @@ public final class NodeAgent {
         fileTasks = new FileTasks(environment.disk());
         replicas = new ReplicaSupervisor(nodeId, incarnation, options, environment, host, files, fileTasks);
         reports = new ReportBuilder(nodeId, incarnation, options);
-        subtree = new Subtree(nodeId, environment.network(), options);
+        subtree = new PollingSubtree(nodeId, environment.network(), options);
         uplink = new Uplink(nodeId, incarnation, subtree, environment.network(), options);
         hotPartitions = new HotPartitionCopies(environment.network());
         removedNodeProber = new RemovedNodeProber(environment.network());

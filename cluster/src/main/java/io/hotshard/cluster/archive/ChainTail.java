@@ -11,7 +11,7 @@ import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.engine.batch.BatchCounters;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.RowStoreSink;
-import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.replication.Replica;
@@ -60,7 +60,7 @@ final class ChainTail implements AutoCloseable {
         index = start.index();
         throughMs = start.throughMs();
         logBytes = start.logBytes();
-        catalog.recordUses(Histories.readDependencies(systemRows).keySet(), counters.timeMs());
+        catalog.recordUses(HistoryTracker.readDependencies(systemRows).keySet(), counters.timeMs());
     }
 
     int getShardId() {

@@ -2,7 +2,7 @@ package io.hotshard.cluster.backup;
 
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
-import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.protocol.HistoryPosition;
 import java.io.IOException;
 import java.util.Collection;
@@ -75,7 +75,7 @@ final class Cut {
     private Map<Integer, HistoryPosition> collectDependencies() {
         Map<Integer, HistoryPosition> latest = new TreeMap<>();
         for (ShardCopy copy : copies) {
-            Histories.readDependencies(copy.getImage().getSystemRows())
+            HistoryTracker.readDependencies(copy.getImage().getSystemRows())
                     .forEach((shardId, position) ->
                             latest.merge(shardId, position, BinaryOperator.maxBy(POSITION_ORDER)));
         }

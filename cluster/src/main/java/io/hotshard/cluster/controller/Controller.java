@@ -15,7 +15,7 @@ import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.NodeReport;
-import io.hotshard.cluster.tree.Subtree;
+import io.hotshard.cluster.tree.PollingSubtree;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Terms;
@@ -65,7 +65,7 @@ public final class Controller {
     private final PeerNetwork network;
     private final RandomGenerator random;
     private final ControlOptions options;
-    private final Subtree tree;
+    private final PollingSubtree tree;
     private final ClusterView view;
     private final DirectoryClient directory;
     private final List<Policy> policies;
@@ -101,7 +101,7 @@ public final class Controller {
         this.network = network;
         this.random = random;
         this.options = options;
-        tree = new Subtree(Subtree.ROOT, network, options);
+        tree = new PollingSubtree(PollingSubtree.ROOT, network, options);
         view = new ClusterView(options);
         directory = new DirectoryClient(host::sendDirectoryFrame, random.nextInt(1 << 30), () -> storedState = null);
         policies = createPolicies(initialState);

@@ -88,7 +88,8 @@ public final class FrameDispatcher implements PeerNetwork {
     public void receiveClientFrame(ClientConnection connection, byte[] frame) {
         switch (Frames.getType(frame)) {
             case CALLS -> {
-                // Only an application's crowd is redirected. An administrator uses a relay only as a detour.
+                // Only an application's clients are redirected. An administrator uses a relay only as an indirect
+                // route.
                 if (!connection.isAdministrator()) {
                     relay.recordDirectCalls(connection, frame);
                 }

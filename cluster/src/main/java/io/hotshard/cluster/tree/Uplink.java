@@ -18,7 +18,7 @@ public final class Uplink {
 
     private final int nodeId;
     private final long incarnation;
-    private final Subtree subtree;
+    private final PollingSubtree subtree;
     private final PeerNetwork network;
     private final ControlOptions options;
     private int parentNodeId = Frames.NO_NODE;
@@ -29,7 +29,7 @@ public final class Uplink {
     private long nextUpdateRequestMs;
     private int updateRequestCount;
 
-    public Uplink(int nodeId, long incarnation, Subtree subtree, PeerNetwork network, ControlOptions options) {
+    public Uplink(int nodeId, long incarnation, PollingSubtree subtree, PeerNetwork network, ControlOptions options) {
         this.nodeId = nodeId;
         this.incarnation = incarnation;
         this.subtree = subtree;

@@ -1,7 +1,7 @@
 package io.hotshard.engine.call;
 
 /**
- * The stage of a {@link Call}. It starts as QUEUED and then RUNNING, alternates any number of times between an AWAITING
+ * The stage of a {@link ExecutorCall}. It starts as QUEUED and then RUNNING, alternates any number of times between an AWAITING
  * and a RESUMED state, and ends once. Only the call that the executor is handling is RUNNING or RESUMED.
  */
 public enum CallState {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's attempt at a request. The executor reuses the object, unless the attempt has waited. */
 @SuppressWarnings("NullAway.Init")
-public final class ClientCall extends FunctionCall {
+public final class ClientCall extends TransactionCall {
     /** Decoding can multiply the size by 30, so longer arguments wait encoded. */
     private static final int MAX_RETAINED_ARGUMENT_BYTES = 64;
 

@@ -6,7 +6,7 @@ import io.hotshard.api.TransactionFunction;
 import java.util.List;
 
 /** A scheduled call whose time has come. Its arguments stay in its row, and are decoded for each execution. */
-public final class DueCall extends FunctionCall {
+public final class DueCall extends TransactionCall {
     public final ScheduledCall key;
     /** See {@link DueCallPacer}. */
     public final boolean hasPermit;

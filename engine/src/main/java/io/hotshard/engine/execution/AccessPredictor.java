@@ -4,7 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.ColdAccesses;
 import io.hotshard.engine.transaction.LendableAccesses;
@@ -111,7 +111,7 @@ final class AccessPredictor {
             predictors.partitionId.recordAccess(
                     arguments, argumentCount, accesses.foreignTableId, accesses.foreignPartitionId);
         }
-        int homeTableId = accesses.homeSecondKey == 0 ? accesses.homeTableId : FunctionCall.NO_TABLE;
+        int homeTableId = accesses.homeSecondKey == 0 ? accesses.homeTableId : TransactionCall.NO_TABLE;
         predictors.homeRowKey.recordAccess(arguments, argumentCount, homeTableId, accesses.homeFirstKey);
     }
 

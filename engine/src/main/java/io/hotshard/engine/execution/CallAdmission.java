@@ -7,7 +7,7 @@ import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.move.Ownership;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
@@ -23,7 +23,7 @@ final class CallAdmission {
     private final Supplier<Directory> directory;
     private final Ownership ownership;
     private final HomePartitionCache homes;
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final CallDecoder decoder;
     private final ParkedCalls parkedCalls;
     private final ClientCallRunner runner;
@@ -35,7 +35,7 @@ final class CallAdmission {
             Supplier<Directory> directory,
             Ownership ownership,
             HomePartitionCache homes,
-            Requests requests,
+            RequestDeduplicator requests,
             CallDecoder decoder,
             ParkedCalls parkedCalls,
             ClientCallRunner runner) {

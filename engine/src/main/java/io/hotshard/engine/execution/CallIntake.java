@@ -6,7 +6,7 @@ import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.CallFrame;
@@ -15,7 +15,7 @@ import java.util.List;
 /** Decodes the new calls of clients in groups, prefetches what they will access, and passes each to {@link CallAdmission}. */
 final class CallIntake {
     private final CallDecoder decoder;
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final CallPrefetcher prefetcher;
     private final CallAdmission admission;
     private final Transaction transaction;
@@ -31,7 +31,7 @@ final class CallIntake {
     CallIntake(
             EngineContext context,
             CallDecoder decoder,
-            Requests requests,
+            RequestDeduplicator requests,
             CallPrefetcher prefetcher,
             CallAdmission admission,
             Transaction transaction,

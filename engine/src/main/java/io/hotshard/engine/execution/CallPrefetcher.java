@@ -1,11 +1,11 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.loan.RowWaiter;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 
@@ -16,7 +16,7 @@ final class CallPrefetcher {
 
     private final RowStore rows;
     private final ResultStore results;
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final Ownership ownership;
     // These two describe the calls that have started since the last group was prefetched.
     private int groupCallCount;
@@ -28,7 +28,7 @@ final class CallPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    CallPrefetcher(RowStore rows, ResultStore results, Requests requests, Ownership ownership) {
+    CallPrefetcher(RowStore rows, ResultStore results, RequestDeduplicator requests, Ownership ownership) {
         this.rows = rows;
         this.results = results;
         this.requests = requests;
@@ -99,7 +99,7 @@ final class CallPrefetcher {
                 results.queuePrefetch(call.requestHash, call.requestIdHigh);
             }
         }
-        if (call.hintedTableId != FunctionCall.NO_TABLE) {
+        if (call.hintedTableId != TransactionCall.NO_TABLE) {
             rows.queuePrefetch(call.partitionHash, call.hintedTableId, call.hintedFirstKey, call.hintedSecondKey);
         }
     }

@@ -1,12 +1,12 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
-import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
-import io.hotshard.engine.call.ExportCall;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.call.ExecutorCall;
+import io.hotshard.engine.call.ExportPageCall;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.scheduling.Scheduler;
@@ -17,7 +17,7 @@ final class CallResumer {
     /** Further due calls stay in their rows, since commits can be slower than the pace. */
     private static final int MAX_QUEUED_DUE_CALLS = 1024;
 
-    private final Loans loans;
+    private final LoanManager loans;
     private final Ownership ownership;
     private final ParkedCalls parkedCalls;
     private final CallPrefetcher prefetcher;
@@ -30,7 +30,7 @@ final class CallResumer {
     private int queuedDueCallCount;
 
     CallResumer(
-            Loans loans,
+            LoanManager loans,
             Ownership ownership,
             ParkedCalls parkedCalls,
             CallPrefetcher prefetcher,
@@ -81,13 +81,13 @@ final class CallResumer {
     }
 
     void resumeNextCall(Catalog catalog, long nowNs) {
-        Call call = (Call) waiters.takeAwakenedCall();
+        ExecutorCall call = (ExecutorCall) waiters.takeAwakenedCall();
         if (call instanceof ClientCall clientCall) {
             resumeClientCall(clientCall, nowNs);
         } else if (call instanceof DueCall dueCall) {
             resumeDueCall(dueCall, catalog);
         } else if (tryEndWait(call)) {
-            exports.resumeCall((ExportCall) call);
+            exports.resumeCall((ExportPageCall) call);
         }
     }
 
@@ -120,7 +120,7 @@ final class CallResumer {
     }
 
     /** Returns true if a woken call without a request ID should execute, and otherwise continues its wait. */
-    private boolean tryEndWait(Call call) {
+    private boolean tryEndWait(ExecutorCall call) {
         if (call.ownershipEpoch == ownership.getEpoch()) {
             return tryAcquireRows(call);
         }
@@ -131,7 +131,7 @@ final class CallResumer {
         return true;
     }
 
-    private boolean tryAcquireRows(Call call) {
+    private boolean tryAcquireRows(ExecutorCall call) {
         if (!loans.acquireRows(call)) {
             return false;
         }

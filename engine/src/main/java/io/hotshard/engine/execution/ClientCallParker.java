@@ -4,7 +4,7 @@ import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.RowKeys;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.transaction.ColdAccesses;
 import io.hotshard.engine.transaction.Transaction;
 import java.util.OptionalInt;
@@ -12,14 +12,14 @@ import java.util.function.Predicate;
 
 /** Parks the calls of clients that need rows of other shards or the partition lock, within the limits of {@link ParkedCalls}. */
 final class ClientCallParker {
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final Transaction transaction;
     private final ParkedCalls parkedCalls;
     private final StarvingCalls starvingCalls;
     private final Predicate<ClientCall> argumentDecoder;
 
     ClientCallParker(
-            Requests requests,
+            RequestDeduplicator requests,
             Transaction transaction,
             ParkedCalls parkedCalls,
             StarvingCalls starvingCalls,
@@ -68,7 +68,7 @@ final class ClientCallParker {
 
     /** Answers call with OVERLOADED, and releases its rows. */
     void refuseCall(ClientCall call, String reason) {
-        requests.failCall(call, Requests.createOverloadError(reason));
+        requests.failCall(call, RequestDeduplicator.createOverloadError(reason));
         parkedCalls.removeCall(call);
     }
 

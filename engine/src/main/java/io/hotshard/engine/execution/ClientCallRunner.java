@@ -7,7 +7,7 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.WriteLimits;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
@@ -23,7 +23,7 @@ final class ClientCallRunner {
     private static final CallError CANCELLATION =
             new CallError(ErrorCode.REQUEST_CANCELLED, Outcome.NOT_APPLIED, "the request was cancelled");
 
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final CallDecoder decoder;
     private final HomePartitionCache homes;
     private final Transaction transaction;
@@ -43,7 +43,7 @@ final class ClientCallRunner {
     ClientCallRunner(
             IdDependentKeys idDependentKeys,
             AccessPredictor predictor,
-            Requests requests,
+            RequestDeduplicator requests,
             CallDecoder decoder,
             HomePartitionCache homes,
             Transaction transaction,

@@ -5,7 +5,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.move.Ownership;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
@@ -72,7 +72,7 @@ final class DueCallExecutor {
         } else if (!scheduler.isWithdrawn(call)
                 && scheduler.tryDecodeCall(call, catalog)
                 && ownership.isServed(call.partitionHash)) {
-            Requests.clearResult(result);
+            RequestDeduplicator.clearResult(result);
             Status status = idDependentKeys.runFunction(call, argumentDecoder, result);
             call.arguments = null;
             if (transaction.getLendableAccesses().hasMissingRows()) {

@@ -4,14 +4,14 @@ import io.hotshard.api.Catalog;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.Caller;
+import io.hotshard.engine.call.ExecutorCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.move.Ownership;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
@@ -39,13 +39,13 @@ import java.util.function.Supplier;
 public final class Executor {
     private final FunctionRunner runner;
     private final ShardMetadata metadata;
-    private final Loans loans;
+    private final LoanManager loans;
     private final WriteLimits writeLimits;
     private final CallStatistics statistics;
     private final Ownership ownership;
     private final HomePartitionCache homes;
     private final SlowCallDetector slowCalls;
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final CallDecoder decoder;
     private final Scheduler scheduler;
     private final ParkedCalls parkedCalls;
@@ -67,7 +67,7 @@ public final class Executor {
             CommitPipeline pipeline,
             ShardMetadata metadata,
             Ownership ownership,
-            Loans loans,
+            LoanManager loans,
             CallStatistics statistics) {
         this.catalog = context.catalog();
         this.metadata = metadata;
@@ -77,7 +77,7 @@ public final class Executor {
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
         this.ownership = ownership;
-        this.requests = new Requests(context, pipeline, metadata, statistics);
+        this.requests = new RequestDeduplicator(context, pipeline, metadata, statistics);
         CallPrefetcher prefetcher = new CallPrefetcher(rows, context.store().getResults(), requests, ownership);
         this.decoder =
                 new CallDecoder(runner, (caller, reply) -> requests.sendReply(caller, reply, 0, reply.length), false);
@@ -258,13 +258,13 @@ public final class Executor {
 
     /** Answers every waiting call at once with error, because this leader will never execute it. */
     public void refuseWaitingCalls(int shardId, CallError error) {
-        List<Call> calls = new ArrayList<>(parkedCalls.getExportCalls());
+        List<ExecutorCall> calls = new ArrayList<>(parkedCalls.getExportCalls());
         calls.addAll(requests.listWaitingCalls());
         calls.addAll(intake.listDecodedCalls());
         calls.addAll(exports.listQueuedCalls());
         ReplyBuffer replies = new ReplyBuffer(shardId);
         byte[] reply = error.encodeReply();
-        for (Call call : calls) {
+        for (ExecutorCall call : calls) {
             for (Caller caller : call.getCallers()) {
                 replies.addReply(caller.connection(), caller.callId(), reply, 0, reply.length);
             }

@@ -8,16 +8,16 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.Caller;
-import io.hotshard.engine.call.ExportCall;
+import io.hotshard.engine.call.ExportPageCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.export.ExportPage;
 import io.hotshard.engine.export.ExportQueue;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.RowKey;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.move.Ownership;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.transaction.RowCache;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ExportFrame;
@@ -37,12 +37,12 @@ final class ExportExecutor {
     private final CommitPipeline pipeline;
     private final ExportQueue queue;
     private final ReplyBuffer refusals;
-    private final Consumer<ExportCall> onTimeout = this::refuseOverdueCall;
+    private final Consumer<ExportPageCall> onTimeout = this::refuseOverdueCall;
     private final RowCache rowCache;
     private final Ownership ownership;
-    private final Loans loans;
+    private final LoanManager loans;
     private final ParkedCalls parkedCalls;
-    private final Requests requests;
+    private final RequestDeduplicator requests;
     private final LongFunction<CallError> redirectFactory;
     private final ByteWriter result = new ByteWriter();
     private int quantumRowCount;
@@ -52,9 +52,9 @@ final class ExportExecutor {
             CommitPipeline pipeline,
             RowCache rowCache,
             Ownership ownership,
-            Loans loans,
+            LoanManager loans,
             ParkedCalls parkedCalls,
-            Requests requests,
+            RequestDeduplicator requests,
             LongFunction<CallError> redirectFactory) {
         this.rows = context.store().getRows();
         this.pipeline = pipeline;
@@ -69,7 +69,7 @@ final class ExportExecutor {
     }
 
     void queueCall(ClientConnection connection, ExportFrame frame, long nowNs) {
-        ExportCall call = new ExportCall(new Caller(connection, frame.callId()), frame, nowNs);
+        ExportPageCall call = new ExportPageCall(new Caller(connection, frame.callId()), frame, nowNs);
         if (!queue.offerCall(call)) {
             refuseCall(call, "too many pages of exports are queued");
         }
@@ -87,7 +87,7 @@ final class ExportExecutor {
         return queue.canTakeCall();
     }
 
-    List<ExportCall> listQueuedCalls() {
+    List<ExportPageCall> listQueuedCalls() {
         return queue.listCalls();
     }
 
@@ -96,7 +96,7 @@ final class ExportExecutor {
         quantumRowCount = 0;
         while (quantumRowCount < ExportPage.MAX_VISITED_ROWS && queue.canTakeCall() && !pipeline.isOpenBatchFull()) {
             quantumRowCount += PAGE_COST_ROWS;
-            ExportCall call = queue.takeCall();
+            ExportPageCall call = queue.takeCall();
             call.transitionTo(CallState.RUNNING);
             if (catalog.findTable(call.startKey.tableId()) == null) {
                 String message = "no table has tableId=" + call.startKey.tableId();
@@ -108,7 +108,7 @@ final class ExportExecutor {
     }
 
     /** Continues a call whose lent row has returned. */
-    void resumeCall(ExportCall call) {
+    void resumeCall(ExportPageCall call) {
         if (queue.canSendPage(call)) {
             executeCall(call);
         } else {
@@ -122,24 +122,24 @@ final class ExportExecutor {
         result.clearAndTrim(maxBytes);
     }
 
-    private void refuseOverdueCall(ExportCall call) {
+    private void refuseOverdueCall(ExportPageCall call) {
         refuseCall(call, "the page timed out in the shard's queue");
     }
 
     /** A refusal reveals no state, so it waits in no batch. */
-    private void refuseCall(ExportCall call, String reason) {
-        byte[] reply = Requests.createOverloadError(reason).encodeReply();
+    private void refuseCall(ExportPageCall call, String reason) {
+        byte[] reply = RequestDeduplicator.createOverloadError(reason).encodeReply();
         refusals.addReply(call.caller.connection(), call.caller.callId(), reply, 0, reply.length);
         refusals.sendReplies();
         call.markEnded();
     }
 
-    private void failCall(ExportCall call, CallError error) {
+    private void failCall(ExportPageCall call, CallError error) {
         requests.failCaller(call.caller, error);
         call.markEnded();
     }
 
-    private void executeCall(ExportCall call) {
+    private void executeCall(ExportPageCall call) {
         long startHash = call.startKey.partitionHash();
         if (!ownership.isServed(startHash)) {
             failCall(call, redirectFactory.apply(startHash));

@@ -2,9 +2,9 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.key.KeySpans;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
@@ -43,13 +43,14 @@ final class IdDependentKeys {
     private final ShardMetadata metadata;
     private final FunctionRunner runner;
     private final Transaction transaction;
-    private final Loans loans;
+    private final LoanManager loans;
 
     // A function's calls need no probe if no earlier probe has found a key that is computed from the ID.
     private final IntHashSet probedFunctionIds = new IntHashSet();
     private final IntHashSet computingFunctionIds = new IntHashSet();
 
-    IdDependentKeys(Clock clock, ShardMetadata metadata, FunctionRunner runner, Transaction transaction, Loans loans) {
+    IdDependentKeys(
+            Clock clock, ShardMetadata metadata, FunctionRunner runner, Transaction transaction, LoanManager loans) {
         this.clock = clock;
         this.metadata = metadata;
         this.runner = runner;
@@ -62,13 +63,13 @@ final class IdDependentKeys {
     }
 
     /** Like {@link FunctionRunner#runFunction}, with a new ID if that misses no row. See {@link #selectKeys} for argumentDecoder. */
-    <C extends FunctionCall> Status runFunction(C call, Predicate<C> argumentDecoder, ByteWriter output) {
+    <C extends TransactionCall> Status runFunction(C call, Predicate<C> argumentDecoder, ByteWriter output) {
         return call.keepsTransactionId
                 ? runWithNewOrKeptId(call, argumentDecoder, output)
                 : runner.runFunction(call, transaction, output);
     }
 
-    private <C extends FunctionCall> Status runWithNewOrKeptId(
+    private <C extends TransactionCall> Status runWithNewOrKeptId(
             C call, Predicate<C> argumentDecoder, ByteWriter output) {
         long keptId = call.transactionId;
         int replyOffset = output.getLength();
@@ -94,7 +95,7 @@ final class IdDependentKeys {
      *
      * @param argumentDecoder replaces the arguments that an execution may have changed, and returns false if it cannot
      */
-    <C extends FunctionCall> RowKeys selectKeys(C call, Predicate<C> argumentDecoder) {
+    <C extends TransactionCall> RowKeys selectKeys(C call, Predicate<C> argumentDecoder) {
         RowKeys keys = transaction.getLendableAccesses().getKeys();
         if (call.transactionId == 0) {
             return keys;
@@ -160,7 +161,7 @@ final class IdDependentKeys {
      * A key that also differs between executions with one ID has another cause, such as a new scheduled call or a random
      * value. A confirmation repeats the executions with both IDs, and finds the same two keys again.
      */
-    private <C extends FunctionCall> boolean hasNonlinearKey(
+    private <C extends TransactionCall> boolean hasNonlinearKey(
             C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys probedKeys) {
         BitSet indexes = new BitSet();
         for (int index = 0; index < keys.getKeyCount(); index++) {
@@ -183,7 +184,7 @@ final class IdDependentKeys {
     }
 
     /** Executes call again, and clears the indexes whose keys differ from expectedKeys. Returns whether any remains. */
-    private <C extends FunctionCall> boolean retainRepeatedKeys(
+    private <C extends TransactionCall> boolean retainRepeatedKeys(
             C call, Predicate<C> argumentDecoder, long idOffset, RowKeys expectedKeys, BitSet indexes) {
         RowKeys keys = probeKeys(call, argumentDecoder, idOffset);
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
@@ -210,7 +211,8 @@ final class IdDependentKeys {
     }
 
     /** Returns the keys of a discarded execution whose ID is higher by idOffset, or null if that did not run to its end. */
-    private <C extends FunctionCall> @Nullable RowKeys probeKeys(C call, Predicate<C> argumentDecoder, long idOffset) {
+    private <C extends TransactionCall> @Nullable RowKeys probeKeys(
+            C call, Predicate<C> argumentDecoder, long idOffset) {
         if (!argumentDecoder.test(call)) {
             return null;
         }

@@ -1,6 +1,6 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 
 /** Learns which of a function's integer arguments is the key of one of its accesses. A prediction affects only speed. */
 final class KeyPredictor {
@@ -10,7 +10,7 @@ final class KeyPredictor {
     private static final int MIN_CONFIDENCE = 3;
     private static final int MAX_CONFIDENCE = 16;
 
-    private int tableId = FunctionCall.NO_TABLE;
+    private int tableId = TransactionCall.NO_TABLE;
     private int argumentIndex;
     private int confidence;
 
@@ -33,7 +33,7 @@ final class KeyPredictor {
             confidence = Math.min(MAX_CONFIDENCE, confidence + (isHit ? CONFIDENCE_PER_HIT : -1));
             return;
         }
-        for (int index = 0; index < argumentCount && accessedTableId != FunctionCall.NO_TABLE; index++) {
+        for (int index = 0; index < argumentCount && accessedTableId != TransactionCall.NO_TABLE; index++) {
             if (arguments[index] == key) {
                 tableId = accessedTableId;
                 argumentIndex = index;

@@ -1,17 +1,17 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
-import io.hotshard.engine.call.ExportCall;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.ExecutorCall;
+import io.hotshard.engine.call.ExportPageCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.loan.CallGate;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.LendableAccesses;
 import io.hotshard.protocol.Frames;
@@ -35,11 +35,11 @@ final class ParkedCalls {
     /** While the node has no capacity, the calls for each shard may still use one of this many parts of the reservation. */
     private static final int RESERVATION_PART_COUNT = 16;
 
-    private final Loans loans;
+    private final LoanManager loans;
     private final PartitionLock lock;
     private final HeapAccount heap;
     private final HeapAccount dueCallHeap;
-    private final Set<ExportCall> exportCalls = new LinkedHashSet<>();
+    private final Set<ExportPageCall> exportCalls = new LinkedHashSet<>();
 
     /** The least charged bytes of each shard since the heap has lacked capacity. Those calls use none of its reserved part. */
     private final Int2IntHashMap earlierBytesByShardId = new Int2IntHashMap(Integer.MAX_VALUE);
@@ -47,7 +47,7 @@ final class ParkedCalls {
     private int callCount;
     private long parkedBytes;
 
-    ParkedCalls(Loans loans, HeapAccounts accounts, PartitionLock lock) {
+    ParkedCalls(LoanManager loans, HeapAccounts accounts, PartitionLock lock) {
         this.lock = lock;
         this.heap = accounts.openAccount(HeapPool.WAITING_CALLS);
         this.dueCallHeap = accounts.openAccount(HeapPool.WAITING_CALLS);
@@ -58,7 +58,7 @@ final class ParkedCalls {
         return callCount;
     }
 
-    Set<ExportCall> getExportCalls() {
+    Set<ExportPageCall> getExportCalls() {
         return exportCalls;
     }
 
@@ -107,7 +107,7 @@ final class ParkedCalls {
     }
 
     /** Returns whether call may wait for the partition lock. Such calls have a share that no failed owner can use up. */
-    boolean hasCapacityForLockWait(Call call, RowKeys keys) {
+    boolean hasCapacityForLockWait(ExecutorCall call, RowKeys keys) {
         return hasSpareCapacity()
                 || (parkedBytes < MAX_BYTES && !isShardFull(Frames.NO_SHARD, computeReservedShardBytes(call, keys)));
     }
@@ -117,7 +117,7 @@ final class ParkedCalls {
     }
 
     /** Parks call until the lent row or interval has returned. */
-    void parkExport(ExportCall call, KeyInterval lentKey) {
+    void parkExport(ExportPageCall call, KeyInterval lentKey) {
         RowKeys keys = new RowKeys(1);
         keys.addInterval(lentKey);
         exportCalls.add(call);
@@ -125,7 +125,7 @@ final class ParkedCalls {
     }
 
     /** Parks call, for the first time or again, until the rows of all keys are here and gate is open. */
-    void parkCall(Call call, CallState waitState, RowKeys keys, @Nullable CallGate gate) {
+    void parkCall(ExecutorCall call, CallState waitState, RowKeys keys, @Nullable CallGate gate) {
         call.transitionTo(waitState);
         if (!call.isParked()) {
             countCall(call, 1);
@@ -145,12 +145,12 @@ final class ParkedCalls {
     }
 
     /** Releases the rows of a call that has ended, if it was ever parked. */
-    void removeCall(Call call) {
+    void removeCall(ExecutorCall call) {
         if (call.isParked()) {
             loans.releaseRows(call);
             countCall(call, -1);
             chargeHeap(call, 0);
-            if (call instanceof FunctionCall functionCall) {
+            if (call instanceof TransactionCall functionCall) {
                 functionCall.keepsTransactionId = false;
                 endStarvation(functionCall);
             } else {
@@ -159,7 +159,7 @@ final class ParkedCalls {
         }
     }
 
-    private void endStarvation(FunctionCall call) {
+    private void endStarvation(TransactionCall call) {
         if (call.starvation != null) {
             call.starvation = null;
             if (lock.isHeld()) {
@@ -174,17 +174,17 @@ final class ParkedCalls {
     }
 
     /** Converts one shard's part of the reservation to the charged bytes of calls like call. */
-    private long computeReservedShardBytes(Call call, RowKeys keys) {
+    private long computeReservedShardBytes(ExecutorCall call, RowKeys keys) {
         long partBytes = heap.getReservedBytes() / RESERVATION_PART_COUNT;
         return Math.clamp(partBytes * call.getChargedBytes() / measureHeapBytes(call, keys), 1, MAX_BYTES_PER_SHARD);
     }
 
-    private static int measureHeapBytes(Call call, RowKeys keys) {
+    private static int measureHeapBytes(ExecutorCall call, RowKeys keys) {
         int callBytes = call instanceof DueCall dueCall ? dueCall.getParkedBytes() : call.getChargedBytes();
         return callBytes + keys.getKeyCount() * KEY_HEAP_BYTES;
     }
 
-    private void chargeHeap(Call call, int heapBytes) {
+    private void chargeHeap(ExecutorCall call, int heapBytes) {
         (call instanceof DueCall ? dueCallHeap : heap).addBytes(heapBytes - call.parkedHeapBytes);
         call.parkedHeapBytes = heapBytes;
     }
@@ -193,7 +193,7 @@ final class ParkedCalls {
         return loans.countChargedBytes(shardId) >= maxShardBytes;
     }
 
-    private void countCall(Call call, int increment) {
+    private void countCall(ExecutorCall call, int increment) {
         callCount += increment;
         parkedBytes += (long) increment * call.getChargedBytes();
     }

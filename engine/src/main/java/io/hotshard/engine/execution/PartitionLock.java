@@ -1,6 +1,6 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.RowKeys;
 import java.util.LinkedHashMap;
@@ -17,10 +17,10 @@ final class PartitionLock {
     static final long TIMEOUT_NS = 250_000_000;
 
     /** The first entry holds the lock. */
-    private final SequencedMap<FunctionCall, RowKeys> keysByCall = new LinkedHashMap<>();
+    private final SequencedMap<TransactionCall, RowKeys> keysByCall = new LinkedHashMap<>();
 
     /** Each opens when its call gets the lock, or when the queue is emptied. */
-    private final Map<FunctionCall, CallGate> turnGatesByCall = new LinkedHashMap<>();
+    private final Map<TransactionCall, CallGate> turnGatesByCall = new LinkedHashMap<>();
 
     private CallGate gate = new CallGate();
     /** 0 until the holder's first slice. */
@@ -31,23 +31,23 @@ final class PartitionLock {
     }
 
     /** Queues call, or replaces its keys. */
-    void requestLock(FunctionCall call, RowKeys keys) {
+    void requestLock(TransactionCall call, RowKeys keys) {
         keysByCall.put(call, keys);
     }
 
-    boolean isHolder(FunctionCall call) {
+    boolean isHolder(TransactionCall call) {
         return isHeld() && keysByCall.firstEntry().getKey() == call;
     }
 
     /** Returns the gate at which call can wait for the lock, or null unless it is queued behind the holder. */
     @Nullable
-    CallGate findTurnGate(FunctionCall call) {
+    CallGate findTurnGate(TransactionCall call) {
         return keysByCall.containsKey(call) && !isHolder(call)
                 ? turnGatesByCall.computeIfAbsent(call, _ -> new CallGate())
                 : null;
     }
 
-    void releaseLock(FunctionCall call) {
+    void releaseLock(TransactionCall call) {
         boolean isHolder = isHolder(call);
         keysByCall.remove(call);
         turnGatesByCall.remove(call);
@@ -75,8 +75,8 @@ final class PartitionLock {
 
     /** Returns the gate for which call must wait before it commits with the lendable rows of keys, or null. */
     @Nullable
-    CallGate findGate(FunctionCall call, RowKeys keys) {
-        Map.Entry<FunctionCall, RowKeys> holder = keysByCall.firstEntry();
+    CallGate findGate(TransactionCall call, RowKeys keys) {
+        Map.Entry<TransactionCall, RowKeys> holder = keysByCall.firstEntry();
         boolean isLocked = isLocked(holder, call.partitionHash);
         for (int index = 0; index < keys.getKeyCount() && !isLocked; index++) {
             isLocked = isLocked(holder, keys.getPartitionHash(index));
@@ -84,7 +84,7 @@ final class PartitionLock {
         return isLocked && holder.getKey() != call ? gate : null;
     }
 
-    private static boolean isLocked(Map.Entry<FunctionCall, RowKeys> holder, long partitionHash) {
+    private static boolean isLocked(Map.Entry<TransactionCall, RowKeys> holder, long partitionHash) {
         RowKeys keys = holder.getValue();
         boolean isLocked = partitionHash == holder.getKey().partitionHash;
         for (int index = 0; index < keys.getKeyCount() && !isLocked; index++) {

@@ -1,8 +1,8 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.loan.Loans;
-import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.loan.LoanManager;
+import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
 import java.util.Comparator;
@@ -14,12 +14,12 @@ final class SlowCallDetector {
 
     private final RateLimitedLog log =
             new RateLimitedLog(LoggerFactory.getLogger(SlowCallDetector.class)::warn, "Slow call");
-    private final Requests requests;
-    private final Loans loans;
+    private final RequestDeduplicator requests;
+    private final LoanManager loans;
     private long nextCheckNs = Long.MIN_VALUE;
     private long lastSliceNs;
 
-    SlowCallDetector(Requests requests, Loans loans) {
+    SlowCallDetector(RequestDeduplicator requests, LoanManager loans) {
         this.requests = requests;
         this.loans = loans;
     }

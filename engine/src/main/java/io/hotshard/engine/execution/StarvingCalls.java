@@ -3,13 +3,13 @@ package io.hotshard.engine.execution;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.CallState;
-import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.call.Starvation;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.KeySpans;
 import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.engine.loan.CallGate;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.LendableAccesses;
@@ -54,7 +54,7 @@ final class StarvingCalls {
     private final ShardMetadata metadata;
     private final ParkedCalls parkedCalls;
     private final PartitionLock lock;
-    private final Loans loans;
+    private final LoanManager loans;
     private final IdDependentKeys idDependentKeys;
     private final PlannedTimes plannedTimes = new PlannedTimes();
     private @Nullable CallGate retryGate;
@@ -65,7 +65,7 @@ final class StarvingCalls {
             FunctionRunner runner,
             Transaction transaction,
             ShardMetadata metadata,
-            Loans loans,
+            LoanManager loans,
             ParkedCalls parkedCalls,
             PartitionLock lock,
             IdDependentKeys idDependentKeys) {
@@ -97,7 +97,7 @@ final class StarvingCalls {
     }
 
     /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdDependentKeys#selectKeys}. */
-    <C extends FunctionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
+    <C extends TransactionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
         RowKeys keys = idDependentKeys.selectKeys(call, argumentDecoder);
         if (call.transactionId != 0 && !call.keepsTransactionId && !call.isParked()) {
             metadata.releaseId(call.transactionId);
@@ -114,7 +114,7 @@ final class StarvingCalls {
     }
 
     /** The call plans a time only if it would then need a row beyond coveredKeys. */
-    private <C extends FunctionCall> void parkStarvingCall(
+    private <C extends TransactionCall> void parkStarvingCall(
             C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys coveredKeys) {
         boolean mayLock = recordStarvation(call, keys);
         Starvation starvation = Objects.requireNonNull(call.starvation);
@@ -143,7 +143,8 @@ final class StarvingCalls {
     }
 
     /** Executes call twice on the same rows, and discards both executions. */
-    private <C extends FunctionCall> Prediction predictKeys(C call, Predicate<C> argumentDecoder, RowKeys coveredKeys) {
+    private <C extends TransactionCall> Prediction predictKeys(
+            C call, Predicate<C> argumentDecoder, RowKeys coveredKeys) {
         if (!tryRunProbe(call, argumentDecoder)) {
             return new Prediction(coveredKeys, false, true);
         }
@@ -164,7 +165,7 @@ final class StarvingCalls {
         return row != null && coveredKeys.listKeys().stream().anyMatch(other -> loans.findBorrowedRow(other) == row);
     }
 
-    private <C extends FunctionCall> boolean tryRunProbe(C call, Predicate<C> argumentDecoder) {
+    private <C extends TransactionCall> boolean tryRunProbe(C call, Predicate<C> argumentDecoder) {
         if (!argumentDecoder.test(call)) {
             return false;
         }
@@ -182,7 +183,7 @@ final class StarvingCalls {
     }
 
     /** Records another wait of a starving call, and returns whether its last loan was fast and it has no backoff. */
-    private boolean recordStarvation(FunctionCall call, RowKeys keys) {
+    private boolean recordStarvation(TransactionCall call, RowKeys keys) {
         long nowNs = clock.getMonotonicNs();
         Starvation starvation = call.starvation != null ? call.starvation : new Starvation();
         boolean wasLoanFast = call.starvation != null && nowNs - starvation.parkedNs <= MAX_LOCKING_WAIT_NS;
@@ -202,7 +203,7 @@ final class StarvingCalls {
         return wasLoanFast && nowNs >= starvation.lockBackoffEndNs;
     }
 
-    private void releaseUselessLock(FunctionCall call, Starvation starvation, long nowNs) {
+    private void releaseUselessLock(TransactionCall call, Starvation starvation, long nowNs) {
         boolean hasKeyChanged = call.getKeyChangeCount() != starvation.keyChangeCount;
         starvation.keyChangeCount = call.getKeyChangeCount();
         if (hasKeyChanged
@@ -217,7 +218,7 @@ final class StarvingCalls {
 
     /** Returns the gate for which a call must wait before the execution that has just succeeded is repeated, or null. */
     @Nullable
-    CallGate findLockGate(FunctionCall call) {
+    CallGate findLockGate(TransactionCall call) {
         boolean isExempt = !lock.isHeld()
                 || call.getState() == CallState.RESUMED_AFTER_LOCK
                 || call.function.isReadOnly()
@@ -240,7 +241,7 @@ final class StarvingCalls {
                 && starvation.wasDelayedByLock;
     }
 
-    void parkForLock(FunctionCall call, CallGate gate) {
+    void parkForLock(TransactionCall call, CallGate gate) {
         if (call.starvation != null) {
             call.starvation.wasDelayedByLock = true;
         }

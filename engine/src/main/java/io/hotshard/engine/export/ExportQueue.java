@@ -1,7 +1,7 @@
 package io.hotshard.engine.export;
 
 import io.hotshard.engine.batch.CommitPipeline;
-import io.hotshard.engine.call.ExportCall;
+import io.hotshard.engine.call.ExportPageCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
@@ -31,7 +31,7 @@ public final class ExportQueue {
 
     private static final class Backlog {
         final ClientConnection connection;
-        final ArrayDeque<ExportCall> calls = new ArrayDeque<>();
+        final ArrayDeque<ExportPageCall> calls = new ArrayDeque<>();
         long uncommittedBytes;
         long unsentBytes;
         boolean isInServiceOrder;
@@ -59,7 +59,7 @@ public final class ExportQueue {
     }
 
     /** Returns false if the queue is full. */
-    public boolean offerCall(ExportCall call) {
+    public boolean offerCall(ExportPageCall call) {
         Backlog backlog = ensureBacklog(call);
         int callCount = backlog.calls.size();
         if (callCount >= MIN_CALLS_PER_CONNECTION
@@ -72,13 +72,13 @@ public final class ExportQueue {
     }
 
     /** Queues a call that has waited for a row, ahead of its connection's other calls. */
-    public void requeueCall(ExportCall call) {
+    public void requeueCall(ExportPageCall call) {
         ensureBacklog(call).calls.addFirst(call);
         callHeap.addBytes(getQueuedBytes(call));
     }
 
     /** Returns whether a page may be sent now to the connection of call, which is not queued. */
-    public boolean canSendPage(ExportCall call) {
+    public boolean canSendPage(ExportPageCall call) {
         return pageHeap.hasCapacity() && ensureBacklog(call).hasWindow();
     }
 
@@ -87,16 +87,16 @@ public final class ExportQueue {
     }
 
     /** The caller must pass the call's page to {@link #recordPage} before it takes another. */
-    public ExportCall takeCall() {
+    public ExportPageCall takeCall() {
         Backlog backlog = serviceOrder.removeFirst();
-        ExportCall call = removeFirstCall(backlog);
+        ExportPageCall call = removeFirstCall(backlog);
         backlog.isInServiceOrder = false;
         scheduleBacklog(backlog);
         return call;
     }
 
     /** Charges a page that has been added to the open batch. */
-    public void recordPage(ExportCall call, int pageBytes) {
+    public void recordPage(ExportPageCall call, int pageBytes) {
         Backlog backlog = ensureBacklog(call);
         backlog.uncommittedBytes += pageBytes;
         pageHeap.addBytes(pageBytes);
@@ -111,7 +111,7 @@ public final class ExportQueue {
     }
 
     /** Releases what the sockets have taken, and passes the calls that have waited too long to onTimeout. */
-    public void pollConnections(long nowNs, Consumer<ExportCall> onTimeout) {
+    public void pollConnections(long nowNs, Consumer<ExportPageCall> onTimeout) {
         if (backlogsByConnection.isEmpty()) {
             return;
         }
@@ -143,7 +143,7 @@ public final class ExportQueue {
         return nextPollNs;
     }
 
-    public List<ExportCall> listCalls() {
+    public List<ExportPageCall> listCalls() {
         return backlogsByConnection.values().stream()
                 .flatMap(backlog -> backlog.calls.stream())
                 .toList();
@@ -156,17 +156,17 @@ public final class ExportQueue {
         }
     }
 
-    private ExportCall removeFirstCall(Backlog backlog) {
-        ExportCall call = backlog.calls.removeFirst();
+    private ExportPageCall removeFirstCall(Backlog backlog) {
+        ExportPageCall call = backlog.calls.removeFirst();
         callHeap.addBytes(-getQueuedBytes(call));
         return call;
     }
 
-    private static int getQueuedBytes(ExportCall call) {
+    private static int getQueuedBytes(ExportPageCall call) {
         return QUEUED_CALL_BYTES + Long.BYTES * call.selectedHashes.length;
     }
 
-    private Backlog ensureBacklog(ExportCall call) {
+    private Backlog ensureBacklog(ExportPageCall call) {
         return backlogsByConnection.computeIfAbsent(call.caller.connection(), Backlog::new);
     }
 }

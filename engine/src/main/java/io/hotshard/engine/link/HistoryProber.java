@@ -1,7 +1,7 @@
 package io.hotshard.engine.link;
 
-import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.history.HistoryStatus;
+import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
@@ -25,13 +25,13 @@ final class HistoryProber {
 
     private final int localShardId;
     private final Supplier<Directory> directory;
-    private final Histories histories;
+    private final HistoryTracker histories;
     private final IntConsumer probeSender;
     private final ArrayDeque<Integer> queuedShardIds = new ArrayDeque<>();
     private long nextRoundNs;
     private int nextPeerIndex;
 
-    HistoryProber(int localShardId, Supplier<Directory> directory, Histories histories, IntConsumer probeSender) {
+    HistoryProber(int localShardId, Supplier<Directory> directory, HistoryTracker histories, IntConsumer probeSender) {
         this.localShardId = localShardId;
         this.directory = directory;
         this.histories = histories;

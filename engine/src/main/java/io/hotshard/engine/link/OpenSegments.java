@@ -29,7 +29,7 @@ final class OpenSegments {
         private int entryCount;
         private int copiedBytes;
         private int lazyBytes;
-        private @Nullable List<Segment.Insertion> insertions;
+        private @Nullable List<StreamSegment.Insertion> insertions;
 
         int getMaxBytes() {
             return copiedBytes + lazyBytes;
@@ -56,14 +56,14 @@ final class OpenSegments {
             if (insertions == null) {
                 insertions = new ArrayList<>();
             }
-            insertions.add(new Segment.Insertion(copiedBytes, message));
+            insertions.add(new StreamSegment.Insertion(copiedBytes, message));
             lazyBytes += LazyMessage.MAX_HEADER_BYTES + message.getContentBytes();
         }
 
         /** Returns the messages so far, and removes them. */
-        Segment takeSegment() {
+        StreamSegment takeSegment() {
             int maxBytes = getMaxBytes();
-            Segment segment = new Segment(takeCopiedBytes(buffer.getArray()), insertions, maxBytes);
+            StreamSegment segment = new StreamSegment(takeCopiedBytes(buffer.getArray()), insertions, maxBytes);
             insertions = null;
             lazyBytes = 0;
             if (usedBytes == 0) {

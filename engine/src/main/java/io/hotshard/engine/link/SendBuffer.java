@@ -14,9 +14,9 @@ final class SendBuffer {
     /** Null until the first gap. */
     private @Nullable RetransmissionDelay retransmissionDelay;
 
-    private @Nullable Segment firstSegment;
-    private @Nullable Segment firstUnsentSegment;
-    private @Nullable Segment lastSegment;
+    private @Nullable StreamSegment firstSegment;
+    private @Nullable StreamSegment firstUnsentSegment;
+    private @Nullable StreamSegment lastSegment;
     private long firstSequence;
     private long firstUnsentSequence;
     private long endSequence;
@@ -49,7 +49,7 @@ final class SendBuffer {
     }
 
     /** Takes over the charge for the segment's copied bytes. */
-    void addSegment(Segment segment) {
+    void addSegment(StreamSegment segment) {
         if (lastSegment == null) {
             firstSegment = segment;
         } else {
@@ -64,7 +64,7 @@ final class SendBuffer {
     /** Stops at the first segment that flow control or the network refuses. Returns whether it transmitted any. */
     boolean transmitUnsentSegments() {
         long startSequence = firstUnsentSequence;
-        for (Segment segment = firstUnsentSegment; segment != null && window.isOpen(); segment = segment.next) {
+        for (StreamSegment segment = firstUnsentSegment; segment != null && window.isOpen(); segment = segment.next) {
             if ((window.needsCharge(segment.maxBytes) && !flowControl.tryAdmitSegment(link))
                     || !link.transmitSegment(firstUnsentSequence, segment)) {
                 break;
@@ -98,7 +98,7 @@ final class SendBuffer {
             markAllUnsent();
             return;
         }
-        Segment segment = firstSegment;
+        StreamSegment segment = firstSegment;
         for (long sequence = firstSequence;
                 segment != null && sequence < gapEndSequence && link.transmitSegment(sequence, segment);
                 sequence++) {
@@ -115,7 +115,7 @@ final class SendBuffer {
     /** Drops the segments below acknowledgedSequence. Returns false if that leaves the oldest sent segment unacknowledged. */
     boolean acknowledgeSegments(long acknowledgedSequence) {
         long startSequence = firstSequence;
-        for (Segment segment = firstSegment;
+        for (StreamSegment segment = firstSegment;
                 segment != null && firstSequence < acknowledgedSequence;
                 segment = firstSegment) {
             flowControl.copyAccount.addBytes(-segment.copiedByteCount);
@@ -156,7 +156,7 @@ final class SendBuffer {
                 : "sentBytes=" + sentBytes + " differs from bytesInFlight=" + window.getBytesInFlight();
     }
 
-    private Stream<Segment> streamSegments() {
+    private Stream<StreamSegment> streamSegments() {
         return Stream.iterate(firstSegment, Objects::nonNull, segment -> segment.next);
     }
 

@@ -194,7 +194,7 @@ public final class ShardLink {
                 probeOtherReplicas();
             }
         } else if (isAnswerDue) {
-            transmitSegment(outgoing.getFirstUnsentSequence(), Segment.EMPTY);
+            transmitSegment(outgoing.getFirstUnsentSequence(), StreamSegment.EMPTY);
         }
         isFlushScheduled = false;
         isAnswerDue = false;
@@ -312,7 +312,7 @@ public final class ShardLink {
 
     void broadcastMessage(LinkMessage message) {
 
-        sendToReplicas(encodeFrame(StreamHeader.NONE, false, Segment.encodeMessage(message)));
+        sendToReplicas(encodeFrame(StreamHeader.NONE, false, StreamSegment.encodeMessage(message)));
     }
 
     void probeReplicas() {
@@ -354,7 +354,7 @@ public final class ShardLink {
     }
 
     /** Returns false if the network refuses the segment. */
-    boolean transmitSegment(long sequence, Segment segment) {
+    boolean transmitSegment(long sequence, StreamSegment segment) {
         return leaderNodeId != Frames.NO_NODE
                 && links.canExchangeFrames()
                 && !history.hasConflict()
@@ -363,7 +363,7 @@ public final class ShardLink {
 
     private byte[] encodeProbe() {
         incoming.renewRequest();
-        return encodeFrame(createHeader(outgoing.getFirstUnsentSequence()), true, Segment.EMPTY);
+        return encodeFrame(createHeader(outgoing.getFirstUnsentSequence()), true, StreamSegment.EMPTY);
     }
 
     private StreamHeader createHeader(long sequence) {
@@ -376,7 +376,7 @@ public final class ShardLink {
                 incoming.takeDropReport());
     }
 
-    private byte[] encodeFrame(StreamHeader stream, boolean isProbe, Segment segment) {
+    private byte[] encodeFrame(StreamHeader stream, boolean isProbe, StreamSegment segment) {
         ByteWriter header = links.headerScratch;
         header.clear();
         Frames.writeHeader(header, FrameType.LOANS, shardId);

@@ -4,7 +4,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.heap.HeapAccounts;
-import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.engine.history.PeerHistory.Verdict;
 import io.hotshard.engine.link.HeldMessages.Urgency;
@@ -56,7 +56,7 @@ public final class ShardLinks {
     private final Supplier<Directory> directory;
     private final PeerNetwork network;
     private final CommitPipeline pipeline;
-    private final Histories histories;
+    private final HistoryTracker histories;
     private final HistoryProber historyProber;
     private final LinkTimeouts timeouts;
     private final FlowControl flowControl;
@@ -94,7 +94,7 @@ public final class ShardLinks {
             Supplier<Directory> directory,
             PeerNetwork network,
             CommitPipeline pipeline,
-            Histories histories,
+            HistoryTracker histories,
             ShardLineage lineage,
             HeapAccounts heap) {
         this.localShardId = localShardId;

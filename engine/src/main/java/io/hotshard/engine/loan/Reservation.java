@@ -22,7 +22,7 @@ final class Reservation {
     /** Orders the reservations with equal timestamps. */
     final long sequenceNumber;
 
-    /** Whether {@link Loans} checks this reservation on each timer tick. */
+    /** Whether {@link LoanManager} checks this reservation on each timer tick. */
     boolean isTimed;
 
     private final RowWaiter call;

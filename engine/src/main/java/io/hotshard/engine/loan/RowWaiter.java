@@ -3,7 +3,7 @@ package io.hotshard.engine.loan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a call that {@link Loans} manages. While the call waits in {@link OptimisticGroup}s, its shares are
+ * The part of a call that {@link LoanManager} manages. While the call waits in {@link OptimisticGroup}s, its shares are
  * its only state. It gets a {@link Reservation} once it must claim rows.
  */
 public abstract class RowWaiter extends GroupShare {

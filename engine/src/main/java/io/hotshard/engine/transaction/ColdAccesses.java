@@ -1,6 +1,6 @@
 package io.hotshard.engine.transaction;
 
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 
 /** The running function's first accesses that probably missed the processor's cache. They guide prefetching. Reusable. */
 public final class ColdAccesses {
@@ -15,19 +15,19 @@ public final class ColdAccesses {
     public long homeSecondKey;
 
     void clear() {
-        foreignTableId = FunctionCall.NO_TABLE;
-        homeTableId = FunctionCall.NO_TABLE;
+        foreignTableId = TransactionCall.NO_TABLE;
+        homeTableId = TransactionCall.NO_TABLE;
     }
 
     void recordForeignPartition(int tableId, long partitionId) {
-        if (foreignTableId == FunctionCall.NO_TABLE) {
+        if (foreignTableId == TransactionCall.NO_TABLE) {
             foreignTableId = tableId;
             foreignPartitionId = partitionId;
         }
     }
 
     void recordHomeRow(int tableId, long firstKey, long secondKey) {
-        if (homeTableId == FunctionCall.NO_TABLE) {
+        if (homeTableId == TransactionCall.NO_TABLE) {
             homeTableId = tableId;
             homeFirstKey = firstKey;
             homeSecondKey = secondKey;

@@ -14,7 +14,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
@@ -65,7 +65,7 @@ public final class FunctionRunner {
     }
 
     /** Runs call in transaction and appends its reply to output. The writes stay in the transaction. */
-    public Status runFunction(FunctionCall call, Transaction transaction, ByteWriter output) {
+    public Status runFunction(TransactionCall call, Transaction transaction, ByteWriter output) {
         FunctionMonitor monitor = call.catalog.getMonitor();
         int replyOffset = output.getLength();
         transaction.begin(call);
@@ -150,7 +150,7 @@ public final class FunctionRunner {
     }
 
     /** A scheduled call fails even if refusal is retryable, so that it is retried with backoff. */
-    private static Status refuseCall(FunctionCall call, FunctionRefusedException refusal, ByteWriter output) {
+    private static Status refuseCall(TransactionCall call, FunctionRefusedException refusal, ByteWriter output) {
         if (call instanceof ClientCall && refusal.getErrorCode().isRetryable()) {
             return Status.INTERRUPTED;
         }
@@ -158,7 +158,7 @@ public final class FunctionRunner {
         return Status.FAILED;
     }
 
-    private void reportFailure(FunctionCall call, Throwable thrown, ErrorCode code) {
+    private void reportFailure(TransactionCall call, Throwable thrown, ErrorCode code) {
         call.catalog.getMonitor().handleFailure(call.function, !(call instanceof ClientCall), thrown);
         if (code != ErrorCode.FUNCTION_FAILED || call.catalog.getMonitor().isWarmUp()) {
             return;

@@ -4,13 +4,13 @@ import io.hotshard.api.Limits;
 import io.hotshard.api.Table;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.RowKey;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowKeys;
 import java.util.stream.IntStream;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
 public final class LendableAccesses {
-    private final Loans loans;
+    private final LoanManager loans;
     private final AccessSet accessSet;
     private final RowKeys keys = new RowKeys(Limits.MAX_LENDABLE_ROWS);
     /** A lent interval in the range of a scan, or none. */
@@ -22,7 +22,7 @@ public final class LendableAccesses {
     private int scannedKeyCount;
     private boolean hasMissingRows;
 
-    LendableAccesses(Loans loans, AccessSet accessSet) {
+    LendableAccesses(LoanManager loans, AccessSet accessSet) {
         this.accessSet = accessSet;
         this.loans = loans;
     }

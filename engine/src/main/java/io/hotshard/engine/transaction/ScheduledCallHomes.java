@@ -6,7 +6,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.KeyDigest;
 import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.engine.batch.ScheduledCallHeader;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import org.jspecify.annotations.Nullable;
 
 /** Decides to which of the partitions with one hash a scheduled call belongs. It runs home selectors, which are application code. */
@@ -15,7 +15,7 @@ final class ScheduledCallHomes {
 
     /** Returns null if function has another home than caller. */
     static <A extends Record> @Nullable ScheduledCallHeader createHeader(
-            FunctionCall caller, TransactionFunction<A, ?> function, A arguments) {
+            TransactionCall caller, TransactionFunction<A, ?> function, A arguments) {
         long homeHash = function.hashHomePartition(arguments);
         byte[] digest = findHomeDigest(function, arguments, homeHash);
         ScheduledCallHeader header =
@@ -23,7 +23,7 @@ final class ScheduledCallHomes {
         return isInHomeOf(caller, header) ? header : null;
     }
 
-    static boolean isInHomeOf(FunctionCall caller, ScheduledCallHeader header) {
+    static boolean isInHomeOf(TransactionCall caller, ScheduledCallHeader header) {
         return header.hasHome(caller.partitionHash, header.homeDigest() == null ? null : findHomeDigest(caller))
                 && hasHomeKind(
                         caller.catalog, header, caller.function.getHomeKind().getName());
@@ -35,7 +35,7 @@ final class ScheduledCallHomes {
         return signature == null || signature.homeKind().getName().equals(kindName);
     }
 
-    private static byte @Nullable [] findHomeDigest(FunctionCall call) {
+    private static byte @Nullable [] findHomeDigest(TransactionCall call) {
         return findHomeDigest(call.function, call.requireArguments(), call.partitionHash);
     }
 

@@ -17,9 +17,9 @@ import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.ScheduledCallHeader;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import io.hotshard.engine.key.RowKey;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.protocol.CallError;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction extends AbstractTransactionContext implements SystemFunctions.Host {
     private final RowStore rows;
     private final ShardMetadata metadata;
-    private final Loans loans;
+    private final LoanManager loans;
     private final ScheduledCallEncoder scheduler;
     private final RowCache rowCache;
     private final AccessSet accessSet = new AccessSet();
@@ -46,7 +46,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     private final ByteReader valueReader = new ByteReader();
 
     private @Nullable Catalog catalog;
-    private @Nullable FunctionCall call;
+    private @Nullable TransactionCall call;
     private long homeHash;
     private boolean readOnly;
     private boolean bulk;
@@ -59,7 +59,11 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     private @Nullable CallError decodingFailure;
 
     public Transaction(
-            RowStore rows, ShardMetadata metadata, Loans loans, ScheduledCallEncoder scheduler, RowCache rowCache) {
+            RowStore rows,
+            ShardMetadata metadata,
+            LoanManager loans,
+            ScheduledCallEncoder scheduler,
+            RowCache rowCache) {
         this.rows = rows;
         this.metadata = metadata;
         this.loans = loans;
@@ -68,7 +72,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         this.lendableAccesses = new LendableAccesses(loans, accessSet);
     }
 
-    void begin(FunctionCall newCall) {
+    void begin(TransactionCall newCall) {
         rowCache.rollBackChanges();
         // Each version of the application has its own record classes.
         if (catalog != newCall.catalog || rowCache.isFull()) {
@@ -344,7 +348,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public long getTransactionId() {
-        FunctionCall writingCall = requireWritingCall();
+        TransactionCall writingCall = requireWritingCall();
         if (writingCall.transactionId == 0) {
             writingCall.transactionId = metadata.allocateId();
         }
@@ -353,7 +357,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
-        FunctionCall caller = requireWritingCall();
+        TransactionCall caller = requireWritingCall();
         if (caller.catalog.findFunction(function.getId()) != function) {
             throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
         }
@@ -377,7 +381,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public void cancel(ScheduledCall scheduled) {
-        FunctionCall caller = requireWritingCall();
+        TransactionCall caller = requireWritingCall();
         deleteScheduledCall(scheduled, header -> ScheduledCallHomes.isInHomeOf(caller, header));
     }
 
@@ -404,7 +408,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return new PartitionDeleter(this, rows, requireCallOf(SystemFunctions.DELETE_ROWS).catalog, step).deleteRows();
     }
 
-    private FunctionCall requireCallOf(TransactionFunction<?, ?> function) {
+    private TransactionCall requireCallOf(TransactionFunction<?, ?> function) {
         if (getCall().function != function) {
             throw new IllegalStateException("function " + getCall().function + " cannot run " + function);
         }
@@ -562,14 +566,14 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         }
     }
 
-    private FunctionCall requireWritingCall() {
+    private TransactionCall requireWritingCall() {
         if (readOnly) {
             throw new IllegalStateException("function " + getCall().function + " is declared read-only");
         }
         return getCall();
     }
 
-    private FunctionCall getCall() {
+    private TransactionCall getCall() {
         return Objects.requireNonNull(call);
     }
 }

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.TransactionCall;
 import org.junit.jupiter.api.Test;
 
 final class KeyPredictorTest {
@@ -35,7 +35,7 @@ final class KeyPredictorTest {
     @Test
     void stopsPredictingAccessThatNoLongerOccurs() {
         recordAccesses(TABLE_ID, 0);
-        recordAccesses(FunctionCall.NO_TABLE, 0);
+        recordAccesses(TransactionCall.NO_TABLE, 0);
 
         assertFalse(predictor.isConfident());
     }

@@ -55,7 +55,7 @@ final class ScratchCluster implements AutoCloseable {
         /** For each shard, two nodes hold no replica and act as its relays. The warm-up's clients exceed the rate. */
         static final Layout RELAYED = new Layout(5, 3, 3, 250, false);
 
-        /** At this rate two nodes are a crowd, so the frames between shards are relayed too, as in a large cluster. */
+        /** At this rate two nodes count as high fan-in, so the frames between shards are relayed too, as in a large cluster. */
         static final Layout RELAYED_WITH_LINKS = new Layout(5, 3, 3, 200, false);
 
         /** Returns the layout that relays what a cluster of this size does. */

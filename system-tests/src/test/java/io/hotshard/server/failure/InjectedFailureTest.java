@@ -35,7 +35,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 final class InjectedFailureTest {
     private static final int NODE_COUNT = 3;
     private static final String PACKAGE_PREFIX = "io.hotshard.";
-    private static final String LINK_FRAME = "engine.Leader receiveLinkFrame";
+    private static final String LINK_FRAME = "engine.ShardLeader receiveLinkFrame";
     private static final String DISK_TASK = "storage.log.SegmentWriter writeRecord";
     private static final Duration RANDOM_FAILURE_TIMEOUT = Duration.ofMillis(700);
 

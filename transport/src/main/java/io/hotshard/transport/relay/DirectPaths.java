@@ -60,7 +60,7 @@ final class DirectPaths {
     private final RelayContext context;
     private final NodeTable<Path> paths;
     private final AnswerMonitor answerMonitor = new AnswerMonitor(this);
-    private final HandshakeBudget invitationBudget = new HandshakeBudget();
+    private final HandshakeBudget connectRequestBudget = new HandshakeBudget();
     private final HandshakeBudget dialBudget = new HandshakeBudget();
 
     DirectPaths(RelayContext context) {
@@ -83,8 +83,8 @@ final class DirectPaths {
         return paths.getValue(nodeId).state == State.UNCONNECTED;
     }
 
-    /** Counts a frame for nodeId that takes a detour, and returns the reason that it must name. */
-    Reason recordDetour(int nodeId, long nowNs) {
+    /** Counts a frame for nodeId that takes an indirect route, and returns the reason that it must name. */
+    Reason recordIndirectFrame(int nodeId, long nowNs) {
         Path path = paths.getValue(nodeId);
         if (path.state == State.SUSPECTED) {
             sendPing(nodeId, nowNs);
@@ -94,9 +94,9 @@ final class DirectPaths {
             path.frameCountExpiryNs = nowNs + FRAME_COUNT_PERIOD_NS;
             path.indirectFrameCount = 0;
         }
-        if (++path.indirectFrameCount >= FRAMES_PER_HANDSHAKE && invitationBudget.tryAcquire(nowNs)) {
+        if (++path.indirectFrameCount >= FRAMES_PER_HANDSHAKE && connectRequestBudget.tryAcquire(nowNs)) {
             path.indirectFrameCount = 0;
-            return Reason.INVITATION;
+            return Reason.CONNECT_REQUEST;
         }
         return Reason.UNCONNECTED;
     }

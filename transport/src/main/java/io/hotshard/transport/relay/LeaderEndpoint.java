@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * The leader's side of relaying. It redirects a crowd's clients from the threads that read their sockets, so a
+ * The leader's side of relaying. It redirects the clients of a shard with high fan-in from the threads that read their sockets, so a
  * saturated executor delays no redirect, and presents each relay to the shard as one client. Thread-safe.
  */
 final class LeaderEndpoint {
@@ -59,16 +59,16 @@ final class LeaderEndpoint {
         if (!CallFrame.isProbe(calls.payload())) {
             lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
             linkRelays.recordCalls(calls.shardId(), nowNs);
-            if (calls.kind() == Kind.CALLS && shard.pauses.recordFrame(relayNodeId, calls.crowdLoad() > 0, nowNs)) {
+            if (calls.kind() == Kind.CALLS && shard.pauses.recordFrame(relayNodeId, calls.fanInLoad() > 0, nowNs)) {
                 context.sendFrame(relayNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
             }
-            int slowNodeId = shard.slowRelays.recordCalls(relayNodeId, calls.crowdLoad() > 0, nowNs);
+            int slowNodeId = shard.slowRelays.recordCalls(relayNodeId, calls.fanInLoad() > 0, nowNs);
             if (slowNodeId != Frames.NO_NODE) {
                 context.sendFrame(slowNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
                 linkRelays.excludeUntil(slowNodeId, nowNs + SLOW_RELAY_EXCLUSION_NS);
             }
         }
-        shard.recordReport(calls.crowdLoad() > 0, calls.payload().length, nowNs);
+        shard.recordReport(calls.fanInLoad() > 0, calls.payload().length, nowNs);
         shard.ensureSession(new SessionKey(relayNodeId, calls.kind() == Kind.ADMIN_CALLS), calls.argument())
                 .callReceiver()
                 .accept(calls.payload());
@@ -84,14 +84,14 @@ final class LeaderEndpoint {
 
     private final class Shard {
         private final int shardId;
-        private final CrowdDetector detector = new CrowdDetector(context.framesPerSecond, 1);
+        private final FanInDetector detector = new FanInDetector(context.framesPerSecond, 1);
         private final Set<StreamConnection> redirectedClients = new HashSet<>();
         private final Map<SessionKey, Session> sessionsByKey = new ConcurrentHashMap<>();
         private final RelayPauseMonitor pauses = new RelayPauseMonitor();
         private final SlowRelayMonitor slowRelays = new SlowRelayMonitor();
         private long nextRedirectNs = Long.MIN_VALUE;
-        /** The node's load as of the last frame, or 0 if this shard has no crowd. */
-        private volatile int crowdLoad;
+        /** The node's load as of the last frame, or 0 if this shard has no high fan-in. */
+        private volatile int fanInLoad;
 
         Shard(int shardId) {
             this.shardId = shardId;
@@ -100,18 +100,18 @@ final class LeaderEndpoint {
         synchronized void recordFrame(StreamConnection client, byte[] frame, long nowNs) {
             detector.recordFrame(client, nowNs);
             detector.recordLargeReplies(client, CallFrame.getLargeReplyBytes(frame), nowNs);
-            updateCrowd(frame.length, nowNs);
-            if (crowdLoad > 0 && redirectedClients.add(client)) {
-                client.sendFrame(new RelayFrame(Kind.REDIRECT, shardId, 0, crowdLoad, new byte[0]).encodeFrame());
+            updateFanInLoad(frame.length, nowNs);
+            if (fanInLoad > 0 && redirectedClients.add(client)) {
+                client.sendFrame(new RelayFrame(Kind.REDIRECT, shardId, 0, fanInLoad, new byte[0]).encodeFrame());
             }
         }
 
-        /** A crowd that is divided among the relays gives at least one of them its share, and that one reports it. */
-        synchronized void recordReport(boolean relayHasCrowd, int byteCount, long nowNs) {
-            if (relayHasCrowd) {
-                detector.recordCrowd(nowNs);
+        /** High fan-in that is divided among the relays gives at least one of them its share, and that one reports it. */
+        synchronized void recordReport(boolean relayHasHighFanIn, int byteCount, long nowNs) {
+            if (relayHasHighFanIn) {
+                detector.recordHighFanIn(nowNs);
             }
-            updateCrowd(byteCount, nowNs);
+            updateFanInLoad(byteCount, nowNs);
         }
 
         /** Replies carry the session ID of their calls, even after the relay has started another session. */
@@ -122,7 +122,7 @@ final class LeaderEndpoint {
                     slowRelays.recordReplies(key.relayNodeId(), clock.getMonotonicNs());
                     context.sendFrame(
                             key.relayNodeId(),
-                            new RelayFrame(Kind.REPLIES, shardId, sessionId, crowdLoad, replies).encodeFrame());
+                            new RelayFrame(Kind.REPLIES, shardId, sessionId, fanInLoad, replies).encodeFrame());
                 };
                 session = new Session(sessionId, context.host.openConnection(replySender, key.isAdministrator()));
                 sessionsByKey.put(key, session);
@@ -130,11 +130,11 @@ final class LeaderEndpoint {
             return session;
         }
 
-        private void updateCrowd(int byteCount, long nowNs) {
-            boolean hasCrowd = detector.hasCrowd(nowNs);
+        private void updateFanInLoad(int byteCount, long nowNs) {
+            boolean hasHighFanIn = detector.hasHighFanIn(nowNs);
             context.load.recordFrame(byteCount, detector, nowNs);
-            crowdLoad = hasCrowd ? context.load.getReportedLoad(nowNs) : 0;
-            if (!hasCrowd || nowNs >= nextRedirectNs) {
+            fanInLoad = hasHighFanIn ? context.load.getReportedLoad(nowNs) : 0;
+            if (!hasHighFanIn || nowNs >= nextRedirectNs) {
                 nextRedirectNs = nowNs + REDIRECT_INTERVAL_NS;
                 redirectedClients.clear();
             }

@@ -10,7 +10,7 @@ import java.util.function.IntSupplier;
  * and each of them answers through the relay by which the busy node's last frame came. The links recover what a failed
  * relay loses.
  *
- * <p>Any other frame for a node without a working connection takes a detour through a neighbor in the {@link NodeGrid}.
+ * <p>Any other frame for a node without a working connection is routed through a neighbor in the {@link NodeGrid}.
  * One thread makes all calls.
  */
 final class LinkRelay {
@@ -128,7 +128,7 @@ final class LinkRelay {
                 ? Frames.NO_NODE
                 : selectResponsiveNodeId(() -> intermediaries.selectNodeId(targetNodeId, nowNs), nowNs);
         if (intermediaryNodeId != Frames.NO_NODE) {
-            Reason reason = paths.recordDetour(targetNodeId, nowNs);
+            Reason reason = paths.recordIndirectFrame(targetNodeId, nowNs);
             streams.addFrame(intermediaryNodeId, wrapFrame(targetNodeId, reason, frame), false, nowNs);
         } else if (admitDirectFrame(targetNodeId, nowNs)) {
             context.sendFrame(targetNodeId, frame);
@@ -139,7 +139,7 @@ final class LinkRelay {
         recordAnswer(senderNodeId, nowNs);
         int ownerFrameCount = 0;
         boolean isRelayOfSender = false;
-        boolean isDetourOfSender = false;
+        boolean isIntermediaryOfSender = false;
         for (RoutedLinkFrame routed : frames) {
             if (Math.max(routed.sourceNodeId(), routed.targetNodeId()) >= context.directory.getNodeCount()) {
                 // This node has no address for it yet. The link sends the frame again.
@@ -155,16 +155,16 @@ final class LinkRelay {
                 deliverFrame(senderNodeId, routed, nowNs);
             } else {
                 isRelayOfSender |= routed.startsAtBusyNode();
-                isDetourOfSender |= routed.reason() != Reason.TARGET_BUSY && routed.reason() != Reason.MERGED;
+                isIntermediaryOfSender |= routed.reason() != Reason.TARGET_BUSY && routed.reason() != Reason.MERGED;
                 forwardFrame(senderNodeId, routed.addHop(), nowNs);
             }
         }
         if (ownerFrameCount > 0) {
             uplinks.startRound(senderNodeId, ownerFrameCount, nowNs);
         }
-        // The detours are spread evenly, so only a crowd or a lack of CPU time is a reason to decline them.
-        boolean mayDecline =
-                isRelayOfSender || (isDetourOfSender && (context.load.hasCrowd(nowNs) || context.lacksSpareCpu()));
+        // The indirect routes are spread evenly, so only high fan-in or a lack of CPU time is a reason to decline them.
+        boolean mayDecline = isRelayOfSender
+                || (isIntermediaryOfSender && (context.load.hasHighFanIn(nowNs) || context.lacksSpareCpu()));
         byte[] decline = mayDecline ? context.findDecline(Frames.NO_SHARD, senderLoad, nowNs) : null;
         if (decline != null) {
             context.sendFrame(senderNodeId, decline);
@@ -274,7 +274,7 @@ final class LinkRelay {
             lastReturnPathExpiryNs = source.returnPathExpiryNs;
         } else if (routed.reason() == Reason.SUSPECTED) {
             paths.suspectPath(routed.sourceNodeId(), nowNs);
-        } else if (routed.reason() == Reason.INVITATION) {
+        } else if (routed.reason() == Reason.CONNECT_REQUEST) {
             paths.connectWithinBudget(routed.sourceNodeId(), nowNs);
         }
         relays.recordArrival(routed.sourceNodeId(), routed.frame(), nowNs);

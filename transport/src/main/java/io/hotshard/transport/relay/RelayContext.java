@@ -20,13 +20,13 @@ final class RelayContext {
     /** With this much steal, relaying would saturate even an idle machine. */
     private static final int MAX_STOLEN_PERCENT = 45;
 
-    /** A saturated machine still relays for a node with this {@link CrowdLoad}, which its crowd would stop. */
+    /** A saturated machine still relays for a node with this {@link FanInLoad}, which its fan-in would stop. */
     private static final int MIN_URGENT_LOAD = 4_096;
 
     final int nodeId;
     final int framesPerSecond;
     final RelayHost host;
-    final CrowdLoad load = new CrowdLoad();
+    final FanInLoad load = new FanInLoad();
     volatile Directory directory = new Directory(0, List.of(), List.of(), RangeMap.divideEqually(1));
     volatile Supplier<MachineLoad> machine = () -> MachineLoad.UNKNOWN;
     volatile NodeGrid grid = new NodeGrid(directory);

@@ -22,7 +22,7 @@ final class RelayPauseMonitor {
     private static final class Relay {
         long lastFrameNs;
         long frameCountAtLastFrame;
-        boolean hadCrowd;
+        boolean hadHighFanIn;
         long pauseExpiryNs = Long.MIN_VALUE;
         int pauseCount;
     }
@@ -32,12 +32,13 @@ final class RelayPauseMonitor {
     private long nextDismissalNs = Long.MIN_VALUE;
 
     /** Returns whether to dismiss the clients of relayNodeId. */
-    boolean recordFrame(int relayNodeId, boolean hasCrowd, long nowNs) {
+    boolean recordFrame(int relayNodeId, boolean hasHighFanIn, long nowNs) {
         Relay relay = relaysByNodeId.computeIfAbsent(relayNodeId, nodeId -> new Relay());
-        boolean isDismissed = relay.hadCrowd && nowNs - relay.lastFrameNs >= MIN_PAUSE_NS && recordPause(relay, nowNs);
+        boolean isDismissed =
+                relay.hadHighFanIn && nowNs - relay.lastFrameNs >= MIN_PAUSE_NS && recordPause(relay, nowNs);
         relay.lastFrameNs = nowNs;
         relay.frameCountAtLastFrame = ++frameCount;
-        relay.hadCrowd = hasCrowd;
+        relay.hadHighFanIn = hasHighFanIn;
         return isDismissed;
     }
 

@@ -55,7 +55,7 @@ public final class RelayRouter {
 
     /** Returns whether, with the default rate, a cluster of nodeCount nodes ever relays the frames between shards. */
     public static boolean canRelayLinks(int nodeCount) {
-        return nodeCount > CrowdDetector.MIN_SENDER_COUNT;
+        return nodeCount > FanInDetector.MIN_SENDER_COUNT;
     }
 
     /** Any thread can call machine. */
@@ -76,7 +76,7 @@ public final class RelayRouter {
         return endpoint.getRelayNodeIds(clock.getMonotonicNs());
     }
 
-    /** Counts a CALLS frame that came directly from a client, and redirects that client if the shard has a crowd. */
+    /** Counts a CALLS frame that came directly from a client, and redirects that client if the shard has high fan-in. */
     public void recordDirectCalls(StreamConnection client, byte[] frame) {
         endpoint.recordDirectCalls(client, frame, clock.getMonotonicNs());
     }
@@ -170,7 +170,7 @@ public final class RelayRouter {
 
     private void receiveLinkFrames(int senderNodeId, RelayFrame merged) {
         List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(merged.payload());
-        Runnable handler = () -> links.receiveFrames(senderNodeId, merged.crowdLoad(), frames, clock.getMonotonicNs());
+        Runnable handler = () -> links.receiveFrames(senderNodeId, merged.fanInLoad(), frames, clock.getMonotonicNs());
         boolean startsRound = frames.stream().anyMatch(RoutedLinkFrame::startsAtBusyNode);
         linkDriver.deliverInput(
                 startsRound ? () -> barrier.submitFrame(senderNodeId, merged.payload().length, handler) : handler);

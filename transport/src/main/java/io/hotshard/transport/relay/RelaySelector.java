@@ -6,8 +6,8 @@ import io.hotshard.protocol.NodeZones;
 import java.util.List;
 
 /**
- * Decides whether this node's link frames go through relays, and through which. They do while a crowd of nodes sends it
- * such frames. For a sale they always do, so that neither its start nor a failover waits for the crowd to be detected.
+ * Decides whether this node's link frames go through relays, and through which. They do while many nodes send it
+ * such frames. For a sale they always do, so that neither its start nor a failover waits for the fan-in to be detected.
  * One thread makes all calls but {@link #isActive}.
  */
 final class RelaySelector {
@@ -22,7 +22,7 @@ final class RelaySelector {
 
     private final RelayContext context;
     private final DirectPaths paths;
-    private final CrowdDetector detector;
+    private final FanInDetector detector;
     private final AnswerMonitor answers;
     private final NodeTable<Relay> relays = new NodeTable<>(nodeId -> new Relay());
     private RelayAssignment assignment = new RelayAssignment(List.of(), new NodeZones(List.of()));
@@ -33,18 +33,18 @@ final class RelaySelector {
     private int saleShardId = Frames.NO_SHARD;
     private long saleIdleTimeNs = Long.MIN_VALUE;
     private volatile boolean hasSale;
-    private volatile long crowdEndNs = Long.MIN_VALUE;
+    private volatile long highFanInEndNs = Long.MIN_VALUE;
 
     RelaySelector(RelayContext context, DirectPaths paths) {
         this.context = context;
         this.paths = paths;
         this.answers = paths.getAnswerMonitor();
-        this.detector = CrowdDetector.createForLinks(context.framesPerSecond);
+        this.detector = FanInDetector.createForLinks(context.framesPerSecond);
     }
 
     /** Any thread. */
     boolean isActive(long nowNs) {
-        return hasSale || nowNs < crowdEndNs;
+        return hasSale || nowNs < highFanInEndNs;
     }
 
     /** No relay may decline a sale that has yet to start. */
@@ -84,11 +84,11 @@ final class RelaySelector {
 
     void recordArrival(int sourceNodeId, byte[] frame, long nowNs) {
         detector.recordFrame(relays.getValue(sourceNodeId), nowNs);
-        if (detector.hasCrowd(nowNs)) {
+        if (detector.hasHighFanIn(nowNs)) {
             if (!isActive(nowNs) && context.hasShard(Frames.getShardId(frame))) {
                 assignRelays(Frames.getShardId(frame));
             }
-            crowdEndNs = detector.getCrowdEndNs();
+            highFanInEndNs = detector.getHighFanInEndNs();
         }
         context.load.recordFrame(frame.length, detector, nowNs);
     }

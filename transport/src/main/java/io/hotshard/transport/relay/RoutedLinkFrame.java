@@ -32,7 +32,7 @@ record RoutedLinkFrame(
         /** The two nodes have no connection. */
         UNCONNECTED,
         /** Likewise, and the source asks the target to open one. */
-        INVITATION,
+        CONNECT_REQUEST,
         /** Their connection may have failed, so the target should avoid it too. */
         SUSPECTED,
         /** The source has too many targets for a packet each. A busy intermediary may hold the frame to merge it. */

@@ -43,7 +43,7 @@ final class ShardRelay {
     /** The receiver answers any more clients round-robin. */
     private static final int MAX_CLIENTS_PER_INTERVAL = 64;
 
-    /** Every client of a crowd sends a frame, and so is declined, within this time. */
+    /** At high fan-in, every client sends a frame, and so is declined, within this time. */
     private static final long DISMISSAL_NS = 1_000_000_000;
 
     private static final long REVIEW_INTERVAL_NS = 50_000_000;
@@ -66,7 +66,7 @@ final class ShardRelay {
     private final RelayedReads reads;
     private final CallForwarder forwarder;
     private final ExportForwarder exports;
-    private final CrowdDetector detector;
+    private final FanInDetector detector;
     /** The clients that have sent calls since the last review. */
     private final Set<StreamConnection> recentClients = new LinkedHashSet<>();
 
@@ -100,7 +100,7 @@ final class ShardRelay {
         this.receiver = new StreamReceiver<>(shardId, MIN_SHARE_BYTES, context::isHighPriority);
         this.forwardedCalls = new ForwardedCalls(receiver);
         this.exports = new ExportForwarder(shardId, forwardedCalls);
-        // A follower that serves as a detour can have all the clients, and not only a relay's share.
+        // A follower that serves as an indirect route can have all the clients, and not only a relay's share.
         List<Integer> relayNodeIds = context.directory.getRelayNodeIds(shardId);
         int shareCount = relayNodeIds.contains(context.nodeId) ? relayNodeIds.size() : 1;
         ReadBudget<RelayedReads.Member> budget =
@@ -108,7 +108,7 @@ final class ShardRelay {
         this.reads = new RelayedReads(receiver, budget);
         this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls, reads, context::isReadOnly);
         receiver.setLeaderReadLimits(ReadLimits.NONE);
-        this.detector = new CrowdDetector(context.framesPerSecond, shareCount);
+        this.detector = new FanInDetector(context.framesPerSecond, shareCount);
         this.replicaNodeIds = context.directory.getReplicaNodeIds(shardId);
         this.tracker = createTracker(replicaNodeIds, leaderNodeId, nowNs);
         this.lastContactNs = nowNs;
@@ -180,7 +180,7 @@ final class ShardRelay {
             if (replies.getStatus().ackedSequence() != 0) {
                 receiver.setLeaderOverloaded(replies.getStatus().overloaded());
                 receiver.setLeaderReadLimits(replies.getStatus().readLimits());
-                reviewClients(frame.crowdLoad(), nowNs);
+                reviewClients(frame.fanInLoad(), nowNs);
                 long leaderIntervalNs = replies.getStatus().intervalUs() * 1000L;
                 receiver.setIntervalNs(computeAnswerIntervalNs(leaderIntervalNs));
                 forwarder.holdNextBurst(leaderIntervalNs / 2, nowNs);
@@ -215,10 +215,10 @@ final class ShardRelay {
             updateDestination();
             if (destination != null) {
                 Replica leader = destination;
-                boolean hasCrowd = detector.hasCrowd(nowNs);
-                exports.sendRequests(export -> leader.sendCalls(export, hasCrowd));
-                deadlineNs =
-                        Math.min(deadlineNs, forwarder.sendDueBurst(burst -> leader.sendBurst(burst, hasCrowd), nowNs));
+                boolean hasHighFanIn = detector.hasHighFanIn(nowNs);
+                exports.sendRequests(export -> leader.sendCalls(export, hasHighFanIn));
+                deadlineNs = Math.min(
+                        deadlineNs, forwarder.sendDueBurst(burst -> leader.sendBurst(burst, hasHighFanIn), nowNs));
             }
         }
         return Math.min(Math.min(deadlineNs, reads.getWakeTimeNs(nowNs)), receiver.poll(nowNs));
@@ -325,17 +325,17 @@ final class ShardRelay {
             sendCalls(CallFrame.encodeProbe(probedShardId), false);
         }
 
-        void sendCalls(byte[] calls, boolean hasCrowd) {
-            context.sendFrame(nodeId, wrapCalls(calls, hasCrowd));
+        void sendCalls(byte[] calls, boolean hasHighFanIn) {
+            context.sendFrame(nodeId, wrapCalls(calls, hasHighFanIn));
         }
 
-        void sendBurst(List<byte[]> frames, boolean hasCrowd) {
-            frames.replaceAll(calls -> wrapCalls(calls, hasCrowd));
+        void sendBurst(List<byte[]> frames, boolean hasHighFanIn) {
+            frames.replaceAll(calls -> wrapCalls(calls, hasHighFanIn));
             burstSender.accept(frames, nodeId);
         }
 
-        private byte[] wrapCalls(byte[] calls, boolean hasCrowd) {
-            return new RelayFrame(callKind, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame();
+        private byte[] wrapCalls(byte[] calls, boolean hasHighFanIn) {
+            return new RelayFrame(callKind, shardId, sessionId, hasHighFanIn ? 1 : 0, calls).encodeFrame();
         }
     }
 }

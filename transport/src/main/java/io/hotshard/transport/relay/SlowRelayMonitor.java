@@ -54,10 +54,10 @@ final class SlowRelayMonitor {
         }
     }
 
-    /** Returns the relay to dismiss, or NO_NODE. One without a crowd may have waited for calls, and gives no sample. */
-    synchronized int recordCalls(int relayNodeId, boolean hasCrowd, long nowNs) {
+    /** Returns the relay to dismiss, or NO_NODE. One without high fan-in may have waited for calls, and gives no sample. */
+    synchronized int recordCalls(int relayNodeId, boolean hasHighFanIn, long nowNs) {
         Relay relay = relaysByNodeId.computeIfAbsent(relayNodeId, Relay::new);
-        if (hasCrowd && relay.replyTimeNs <= nowNs) {
+        if (hasHighFanIn && relay.replyTimeNs <= nowNs) {
             long sampleNs = Math.min(nowNs - relay.replyTimeNs, MAX_SAMPLE_NS);
             relay.totalNs += sampleNs;
             relay.squareSum += (double) sampleNs * sampleNs;

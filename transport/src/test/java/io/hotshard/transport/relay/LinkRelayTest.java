@@ -65,7 +65,7 @@ final class LinkRelayTest {
         SentFrame sent = sendLinkFrame(createRouter(SALE_NODE_ID));
         assertEquals(RelayAssignment.listPeerNodeIds(DIRECTORY, 0, TARGET_NODE_ID), List.of(sent.nodeId()));
         assertEquals(Reason.SOURCE_BUSY, getReason(sent));
-        assertEquals(Integer.MAX_VALUE, sent.frame().crowdLoad());
+        assertEquals(Integer.MAX_VALUE, sent.frame().fanInLoad());
     }
 
     @Test
@@ -194,10 +194,10 @@ final class LinkRelayTest {
     }
 
     @Test
-    void invitesConnectionOnlyForSustainedTraffic() {
+    void requestsConnectionOnlyForSustainedTraffic() {
         RelayRouter router = createRouter(ORDINARY_NODE_ID);
-        assertEquals(0, countInvitations(router, 50, 2_000));
-        assertEquals(1, countInvitations(router, 10, 500));
+        assertEquals(0, countConnectRequests(router, 50, 2_000));
+        assertEquals(1, countConnectRequests(router, 10, 500));
     }
 
     @Test
@@ -213,13 +213,13 @@ final class LinkRelayTest {
         return router;
     }
 
-    private int countInvitations(RelayRouter router, int frameCount, int intervalMs) {
-        int invitationCount = 0;
+    private int countConnectRequests(RelayRouter router, int frameCount, int intervalMs) {
+        int connectRequestCount = 0;
         for (int index = 0; index < frameCount; index++) {
-            invitationCount += getReason(sendLinkFrame(router)) == Reason.INVITATION ? 1 : 0;
+            connectRequestCount += getReason(sendLinkFrame(router)) == Reason.CONNECT_REQUEST ? 1 : 0;
             host.advanceMs(intervalMs);
         }
-        return invitationCount;
+        return connectRequestCount;
     }
 
     /** Returns the last frame that router sends for it. */

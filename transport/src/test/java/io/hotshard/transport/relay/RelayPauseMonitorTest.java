@@ -30,7 +30,7 @@ final class RelayPauseMonitorTest {
     }
 
     @Test
-    void ignoresRelayWithoutCrowd() {
+    void ignoresRelayWithoutHighFanIn() {
         assertEquals(List.of(), listDismissedNodeIds(4, false, (nodeId, timeMs) -> nodeId == 1 && timeMs % 1000 > 800));
     }
 
@@ -40,12 +40,12 @@ final class RelayPauseMonitorTest {
     }
 
     private static List<Integer> listDismissedNodeIds(
-            int relayCount, boolean hasCrowd, BiPredicate<Integer, Integer> isPaused) {
+            int relayCount, boolean hasHighFanIn, BiPredicate<Integer, Integer> isPaused) {
         RelayPauseMonitor monitor = new RelayPauseMonitor();
         List<Integer> dismissedNodeIds = new ArrayList<>();
         for (int timeMs = 0; timeMs < 20_000; timeMs += 5) {
             for (int nodeId = 0; nodeId < relayCount; nodeId++) {
-                if (!isPaused.test(nodeId, timeMs) && monitor.recordFrame(nodeId, hasCrowd, timeMs * 1_000_000L)) {
+                if (!isPaused.test(nodeId, timeMs) && monitor.recordFrame(nodeId, hasHighFanIn, timeMs * 1_000_000L)) {
                     dismissedNodeIds.add(nodeId);
                 }
             }

@@ -152,7 +152,7 @@ final class RelayRouterTest {
     }
 
     @Test
-    void redirectsEachClientOfCrowdOnceAndThenRelaysOnlyForBusierNode() {
+    void redirectsEachClientOnceAtHighFanInAndThenRelaysOnlyForBusierNode() {
         List<Client> crowd = Stream.generate(Client::new).limit(100).toList();
         for (int round = 0; round < 30; round++) {
             crowd.forEach(client -> router.recordDirectCalls(client, encodeCall()));
@@ -166,7 +166,7 @@ final class RelayRouterTest {
     }
 
     @Test
-    void declinesEquallyLoadedNodeWithHalfOfCrowd() {
+    void declinesEquallyLoadedNodeAtHalfOfFanInThreshold() {
         List<Client> clients = Stream.generate(Client::new).limit(25).toList();
         for (int round = 0; round < 12; round++) {
             clients.forEach(client -> router.recordDirectCalls(client, encodeCall()));

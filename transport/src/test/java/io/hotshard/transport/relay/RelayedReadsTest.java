@@ -178,7 +178,7 @@ final class RelayedReadsTest {
     @Test
     void redirectsSeveralReadersOfLargeResults() {
         List<Client> readers = Stream.generate(Client::new)
-                .limit(CrowdDetector.MIN_READER_COUNT)
+                .limit(FanInDetector.MIN_READER_COUNT)
                 .toList();
         readers.forEach(reader -> reader.reportLargeReplies(1_000));
         readers.forEach(reader -> assertEquals(List.of(), reader.notices));

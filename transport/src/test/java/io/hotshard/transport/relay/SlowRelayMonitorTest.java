@@ -26,13 +26,13 @@ final class SlowRelayMonitorTest {
     }
 
     /** Runs for 20 s, in which each relay is answered as soon as its calls arrive. */
-    private static List<Integer> collectDismissals(boolean hasCrowd, int... turnaroundsMs) {
+    private static List<Integer> collectDismissals(boolean hasHighFanIn, int... turnaroundsMs) {
         SlowRelayMonitor monitor = new SlowRelayMonitor();
         List<Integer> dismissedNodeIds = new ArrayList<>();
         for (long timeMs = 0; timeMs < 20_000; timeMs++) {
             for (int nodeId = 0; nodeId < turnaroundsMs.length; nodeId++) {
                 if (timeMs % turnaroundsMs[nodeId] == 0) {
-                    dismissedNodeIds.add(monitor.recordCalls(nodeId, hasCrowd, timeMs * 1_000_000));
+                    dismissedNodeIds.add(monitor.recordCalls(nodeId, hasHighFanIn, timeMs * 1_000_000));
                     monitor.recordReplies(nodeId, timeMs * 1_000_000);
                 }
             }

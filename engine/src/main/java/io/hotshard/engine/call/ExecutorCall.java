@@ -4,7 +4,7 @@ import io.hotshard.engine.loan.RowWaiter;
 import java.util.List;
 
 /** A unit of work for the executor. It runs to its end, or is parked and runs again from its start. */
-public abstract sealed class Call extends RowWaiter permits FunctionCall, ExportCall {
+public abstract sealed class ExecutorCall extends RowWaiter permits TransactionCall, ExportPageCall {
     static final int PARKED_OVERHEAD_BYTES = 512;
 
     /** The ownership epoch in which the call started. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A function with its arguments. No execution gets the argument object of another, which may have changed it. */
 @SuppressWarnings("NullAway.Init")
-public abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
+public abstract sealed class TransactionCall extends ExecutorCall permits ClientCall, DueCall {
     public static final int NO_TABLE = 0;
 
     /** The version that last decoded the call. */

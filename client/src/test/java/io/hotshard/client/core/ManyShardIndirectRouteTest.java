@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A client has one call for each shard, and is cut off from node 0, which leads them all. Node 1 offers to relay. */
-final class ManyShardDetourTest {
+final class ManyShardIndirectRouteTest {
     private static final int OFFER_INTERVAL_MS = 250;
 
     @Test

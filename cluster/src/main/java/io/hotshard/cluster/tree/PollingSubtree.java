@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The shape follows from node IDs, as in a binary heap whose root is the controller. The children of an unresponsive
  * or removed node are polled by its nearest live ancestor.
  */
-public final class Subtree {
+public final class PollingSubtree {
     public static final int ROOT = -1;
     public static final int FAN_OUT = 10;
 
@@ -45,7 +45,7 @@ public final class Subtree {
     private long nextPollMs;
 
     /** position is a node ID or {@link #ROOT}. */
-    public Subtree(int position, PeerNetwork network, ControlOptions options) {
+    public PollingSubtree(int position, PeerNetwork network, ControlOptions options) {
         this.position = position;
         this.network = network;
         this.options = options;

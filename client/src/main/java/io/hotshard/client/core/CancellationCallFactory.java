@@ -8,7 +8,7 @@ import io.hotshard.protocol.CallFlags;
 import java.util.Objects;
 
 /** Creates the calls that cancel requests. Such a call is a retry that stores REQUEST_CANCELLED instead of executing. */
-public final class Cancellations {
+public final class CancellationCallFactory {
     /** A refusal of the cancellation says nothing about the request's other calls. */
     private record OutcomeCallback<T>(CallCallback<T> target) implements CallCallback<T> {
         @Override
@@ -30,7 +30,7 @@ public final class Cancellations {
         }
     }
 
-    private Cancellations() {}
+    private CancellationCallFactory() {}
 
     /** callback gets the request's stored result, which is the error REQUEST_CANCELLED if it had none. */
     public static <A extends Record, V extends Record> FunctionCall<Result<V>> createCall(

@@ -5,7 +5,7 @@ import io.hotshard.protocol.ExportFrame;
 import java.util.List;
 
 /** A request for one page of a table, in the format of {@link ExportFrame}. */
-public final class ExportCall extends Call {
+public final class ExportPageCall extends ExecutorCall {
 
     public final Caller caller;
     public final RowKey startKey;
@@ -15,7 +15,7 @@ public final class ExportCall extends Call {
 
     public final long arrivalNs;
 
-    public ExportCall(Caller caller, ExportFrame frame, long arrivalNs) {
+    public ExportPageCall(Caller caller, ExportFrame frame, long arrivalNs) {
         this.arrivalNs = arrivalNs;
         this.caller = caller;
         this.selectedHashes = frame.selectedHashes();

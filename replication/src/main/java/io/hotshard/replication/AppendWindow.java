@@ -1,7 +1,7 @@
 package io.hotshard.replication;
 
 /** The append frames that a follower has not yet fsynced. Bounding them bounds its memory and the socket's queue. */
-final class SendWindow {
+final class AppendWindow {
     static final int MAX_FRAME_COUNT = 256;
     static final int MAX_BYTES = 8 * 1024 * 1024;
 

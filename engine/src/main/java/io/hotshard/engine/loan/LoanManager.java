@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While one of the {@link Fences} is pending, every row of this shard counts as lent.
  */
-public final class Loans {
+public final class LoanManager {
     private final Ownership ownership;
     private final CallTimestamps timestamps;
     private final Fences fences;
@@ -59,7 +59,7 @@ public final class Loans {
     private long nowNs;
 
     /** Must precede the term's first change to the ID counter of metadata. */
-    public Loans(
+    public LoanManager(
             EngineContext context,
             Ownership ownership,
             ShardLinks links,

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Moves hash ranges between shards, with their rows, request results and scheduled calls, while they are served. */
-public final class Moves {
+public final class MoveManager {
     /** Each step handles about a thousand rows, so this limits a move's share of the executor. */
     private static final long STEP_INTERVAL_NS = 1_000_000;
 
@@ -34,7 +34,7 @@ public final class Moves {
     private final ShardLinks links;
     private long nextStepNs;
 
-    public Moves(MoveContext context) {
+    public MoveManager(MoveContext context) {
         ownership = context.ownership();
         links = context.links();
         RangeImages images = new RangeImages(context);

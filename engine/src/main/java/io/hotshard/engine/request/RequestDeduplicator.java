@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While an attempt waits, for rows or for a lookup, it is the request's only candidate: later attempts attach to it.
  */
-public final class Requests {
+public final class RequestDeduplicator {
     private static final byte[] NO_REPLY = {};
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int RETRY_DELAY_MS = 20;
@@ -57,12 +57,13 @@ public final class Requests {
     private final StoredResult storedHeader = new StoredResult();
     private final ByteWriter storedResult = new ByteWriter();
     private final RateLimitedLog failedCallLog =
-            new RateLimitedLog(LoggerFactory.getLogger(Requests.class)::warn, "Failed call");
+            new RateLimitedLog(LoggerFactory.getLogger(RequestDeduplicator.class)::warn, "Failed call");
     private long readCallCount;
     /** The length of the header that {@link #startResult} wrote last. */
     private int headerBytes;
 
-    public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
+    public RequestDeduplicator(
+            EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
         this.results = context.store().getResults();
         this.diskLookups =

@@ -10,10 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class SlowLinkDetourTest {
-    /** On a slow link, the reply to the detour's attempt queues behind the leader's, and can miss the deadline. */
+final class SlowLinkIndirectRouteTest {
+    /** On a slow link, the reply to the indirect route's attempt queues behind the leader's, and can miss the deadline. */
     @Test
-    void acceptsLeaderReplyThatArrivesAfterDetourBegins() {
+    void acceptsLeaderReplyThatArrivesAfterIndirectRouteBegins() {
         FakeCluster cluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         cluster.leaderScript = attempt -> null;
         FakeCluster.Completion completion = cluster.submitCall(1);
@@ -35,7 +35,7 @@ final class SlowLinkDetourTest {
 
     @ParameterizedTest
     @CsvSource({"1, 360, 2", "50, 410, 2", "500, 860, 1", "2000, 2360, 1", "500, 2360, 2"})
-    void delaysDetourWithRoundTripTime(int roundTripMs, int silenceMs, int expectedAttemptCount) {
+    void delaysIndirectRouteWithRoundTripTime(int roundTripMs, int silenceMs, int expectedAttemptCount) {
         FakeCluster cluster = startWithUnansweredCall();
         cluster.nodeStates[0] = FakeCluster.NodeState.UNRESPONSIVE;
         cluster.advanceMs(silenceMs);
@@ -47,7 +47,7 @@ final class SlowLinkDetourTest {
 
     /** A call that waits for a loan gets no reply, although the leader is reachable. */
     @Test
-    void takesDetourOnlyAfterLeaderStopsAnsweringProbes() {
+    void usesIndirectRouteOnlyAfterLeaderStopsAnsweringProbes() {
         FakeCluster cluster = startWithUnansweredCall();
         cluster.advanceMs(350);
         for (int round = 0; round < 100; round++) {

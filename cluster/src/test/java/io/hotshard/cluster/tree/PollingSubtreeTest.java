@@ -24,8 +24,8 @@ final class SubtreeTest {
         ClusterState state = Placement.createInitialState(nodes, 1, ReplicaLayout.createScattered(nodes, 3));
         Map<Integer, Long> firstPollMsByNodeId = new HashMap<>();
         long[] nowMs = {0};
-        Subtree root = new Subtree(
-                Subtree.ROOT,
+        PollingSubtree root = new PollingSubtree(
+                PollingSubtree.ROOT,
                 (nodeId, _) -> {
                     firstPollMsByNodeId.putIfAbsent(nodeId, nowMs[0]);
                     return true;

@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one outgoing frame. */
-final class Segment {
+final class StreamSegment {
     /** A lazy message that belongs at offset in copiedBytes. */
     record Insertion(int offset, LazyMessage message) {}
 
-    static final Segment EMPTY = new Segment(new byte[0], null, 0);
+    static final StreamSegment EMPTY = new StreamSegment(new byte[0], null, 0);
 
     /** At least the length of the whole encoding. */
     final int maxBytes;
@@ -20,24 +20,24 @@ final class Segment {
 
     /** The successor in a {@link SendBuffer}. */
     @Nullable
-    Segment next;
+    StreamSegment next;
 
     /** The encoding of all but the lazy messages. */
     private final byte[] copiedBytes;
 
     private final @Nullable List<Insertion> insertions;
 
-    Segment(byte[] copiedBytes, @Nullable List<Insertion> insertions, int maxBytes) {
+    StreamSegment(byte[] copiedBytes, @Nullable List<Insertion> insertions, int maxBytes) {
         this.copiedBytes = copiedBytes;
         this.copiedByteCount = copiedBytes.length;
         this.insertions = insertions;
         this.maxBytes = maxBytes;
     }
 
-    static Segment encodeMessage(LinkMessage message) {
+    static StreamSegment encodeMessage(LinkMessage message) {
         ByteWriter writer = new ByteWriter();
         message.encode(writer);
-        return new Segment(writer.toByteArray(), null, writer.getLength());
+        return new StreamSegment(writer.toByteArray(), null, writer.getLength());
     }
 
     /** Returns the bytes of header, followed by the messages. */

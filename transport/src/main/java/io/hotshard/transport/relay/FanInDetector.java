@@ -5,25 +5,25 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Detects a crowd: many senders that together exceed a rate of frames, or several that exceed a rate of large results. It
+ * Detects high fan-in: many senders that together exceed a rate of frames, or several that exceed a rate of large results. It
  * reacts at the frame that proves one.
  */
-final class CrowdDetector {
+final class FanInDetector {
     /** Merging the frames of fewer senders saves little, because each sender already batches its own. */
     static final int MIN_SENDER_COUNT = 24;
 
     /** Fewer readers of large results would each have a relay of their own, which merges nothing. */
     static final int MIN_READER_COUNT = 8;
 
-    /** Below the budget for large results, so that readers which it limits remain a crowd. */
+    /** Below the budget for large results, so that readers which it limits still count as high fan-in. */
     private static final int MIN_LARGE_BYTES_PER_SECOND = ReadBudget.LARGE_BYTES_PER_SECOND / 2;
 
-    /** A crowd lasts this long after its last evidence, which covers a failover. */
+    /** High fan-in lasts this long after its last evidence, which covers a failover. */
     static final long HOLD_NS = 2_000_000_000;
 
     private static final int WINDOWS_PER_SECOND = 10;
 
-    /** This fraction of a crowd's frames makes a receiver busy. A stall turns such a rate into a crowd for one window. */
+    /** This fraction of the threshold rate makes a receiver busy. A stall turns such a rate into high fan-in for one window. */
     private static final int BUSY_DIVISOR = 4;
 
     private final int minFrameCount;
@@ -37,10 +37,10 @@ final class CrowdDetector {
     private int frameCount;
     private long windowEndNs = Long.MIN_VALUE;
     private long busyEndNs = Long.MIN_VALUE;
-    private long crowdEndNs = Long.MIN_VALUE;
+    private long highFanInEndNs = Long.MIN_VALUE;
 
     /** Creates a detector for one of shareCount receivers among which the senders are divided. */
-    CrowdDetector(int framesPerSecond, int shareCount) {
+    FanInDetector(int framesPerSecond, int shareCount) {
         this.minFrameCount = framesPerSecond / WINDOWS_PER_SECOND / shareCount;
         this.minSenderCount = Math.max(2, MIN_SENDER_COUNT / shareCount);
         this.minReaderCount = Math.max(1, MIN_READER_COUNT / shareCount);
@@ -48,9 +48,9 @@ final class CrowdDetector {
     }
 
     /** Creates a detector for nodes. Below the default rate it also needs fewer senders, so that a few nodes can test relays. */
-    static CrowdDetector createForLinks(int framesPerSecond) {
+    static FanInDetector createForLinks(int framesPerSecond) {
         int shareCount = Math.max(1, RelayRouter.DEFAULT_FRAMES_PER_SECOND / framesPerSecond);
-        return new CrowdDetector(framesPerSecond * shareCount, shareCount);
+        return new FanInDetector(framesPerSecond * shareCount, shareCount);
     }
 
     void recordFrame(Object sender, long nowNs) {
@@ -66,7 +66,7 @@ final class CrowdDetector {
             busyEndNs = nowNs + HOLD_NS;
         }
         if (frameCount >= minFrameCount && senders.size() == minSenderCount) {
-            recordCrowd(nowNs);
+            recordHighFanIn(nowNs);
         }
     }
 
@@ -85,25 +85,25 @@ final class CrowdDetector {
         }
         largeBytes += byteCount;
         if (largeBytes >= minLargeBytes && readers.size() == minReaderCount) {
-            recordCrowd(nowNs);
+            recordHighFanIn(nowNs);
         }
     }
 
-    void recordCrowd(long nowNs) {
-        crowdEndNs = nowNs + HOLD_NS;
-        busyEndNs = crowdEndNs;
+    void recordHighFanIn(long nowNs) {
+        highFanInEndNs = nowNs + HOLD_NS;
+        busyEndNs = highFanInEndNs;
     }
 
-    /** Returns until when the receiver has a crowd, or a good part of one. */
+    /** Returns until when the receiver has high fan-in, or a large fraction of it. */
     long getBusyEndNs() {
         return busyEndNs;
     }
 
-    boolean hasCrowd(long nowNs) {
-        return nowNs < crowdEndNs;
+    boolean hasHighFanIn(long nowNs) {
+        return nowNs < highFanInEndNs;
     }
 
-    long getCrowdEndNs() {
-        return crowdEndNs;
+    long getHighFanInEndNs() {
+        return highFanInEndNs;
     }
 }

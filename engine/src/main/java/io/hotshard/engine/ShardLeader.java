@@ -13,17 +13,17 @@ import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.ClientPositionCheck;
-import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.engine.history.WitnessCheck;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.Witnesses;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.ShardLinks;
-import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.move.MoveContext;
+import io.hotshard.engine.move.MoveManager;
 import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.engine.move.MoveTable;
-import io.hotshard.engine.move.Moves;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
@@ -44,7 +44,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
-final class Leader {
+final class ShardLeader {
 
     /** Bounds a slice where time stands still, as it does in a simulation. */
     private static final int MAX_ROUNDS_PER_SLICE = 64;
@@ -65,7 +65,7 @@ final class Leader {
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
     /** Tests and the simulator enable assertions. A node does not, since {@link #checkInvariants} visits all links and loans. */
-    private static final boolean CHECKS_INVARIANTS = Leader.class.desiredAssertionStatus();
+    private static final boolean CHECKS_INVARIANTS = ShardLeader.class.desiredAssertionStatus();
 
     private static final long INVARIANT_CHECK_INTERVAL_NS = 200_000_000;
 
@@ -82,14 +82,14 @@ final class Leader {
     private final long maxQueuedBytes;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
-    private final Histories histories;
+    private final HistoryTracker histories;
     private final WitnessCheck witnessCheck;
     private final ClientPositionCheck clientPositions;
     private final Supplier<Directory> directory;
     private final ShardLinks links;
     private final Ownership ownership;
-    private final Loans loans;
-    private final Moves moves;
+    private final LoanManager loans;
+    private final MoveManager moves;
 
     private final Executor executor;
     private final LinkUser linkUser;
@@ -113,7 +113,7 @@ final class Leader {
     /** Whether the target of a transfer may have started its election, which another batch would make it lose. */
     private boolean wasTransferring;
 
-    Leader(
+    ShardLeader(
             EngineContext context,
             Supplier<Directory> directory,
             long term,
@@ -149,7 +149,7 @@ final class Leader {
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
 
-        this.histories = new Histories(
+        this.histories = new HistoryTracker(
                 shardId,
                 term,
                 context.random().nextInt(),
@@ -172,8 +172,8 @@ final class Leader {
                 metadata.getLineage(),
                 context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
-        this.loans = new Loans(context, ownership, links, pipeline, metadata, replica::hasArbiter);
-        this.moves = new Moves(new MoveContext(
+        this.loans = new LoanManager(context, ownership, links, pipeline, metadata, replica::hasArbiter);
+        this.moves = new MoveManager(new MoveContext(
                 moveTable,
                 ownership,
                 links,
@@ -256,11 +256,11 @@ final class Leader {
         return links;
     }
 
-    Histories getHistories() {
+    HistoryTracker getHistoryTracker() {
         return histories;
     }
 
-    Loans getLoans() {
+    LoanManager getLoanManager() {
         return loans;
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The shard's only replica is on node 0, and nodes 1 and 2 are its reserved relays. Each has its own zone. */
-class ExpectedCrowdTest {
+class ExpectedFanInTest {
     private static final int LEADER_NODE_ID = 0;
 
     private FakeCluster cluster = new FakeCluster(ClientOptions.DEFAULT, 1);

@@ -9,8 +9,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /** The main figures of a report, as text. */
-final class Summary {
-    private Summary() {}
+final class SummaryFormatter {
+    private SummaryFormatter() {}
 
     static String formatReport(Report report) {
         Formatter text = new Formatter(Locale.ROOT);

@@ -13,8 +13,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A client exports a constant table while it is cut off from one node after another, so its detours begin and fail. */
-final class ExportDetourTest {
+/** A client exports a constant table while it is cut off from one node after another, so its indirect routes begin and fail. */
+final class ExportIndirectRouteTest {
     private static final int NODE_COUNT = 4;
     private static final int ROW_COUNT = 60;
     private static final int CUT_COUNT = 60;

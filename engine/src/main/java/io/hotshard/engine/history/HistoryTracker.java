@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * which it has exchanged frames. It detects the loss of committed entries that another shard has acted on.
  * journal/design/shard-history.md gives the argument.
  */
-public final class Histories {
+public final class HistoryTracker {
     private final int shardId;
     private final CommitPipeline pipeline;
     private final HistoryTable table;
@@ -32,7 +32,7 @@ public final class Histories {
     private Catalog catalog;
 
     /** Must precede the term's first change to the ID counter of metadata. nonce is random. */
-    public Histories(
+    public HistoryTracker(
             int shardId,
             long term,
             int nonce,
