@@ -29,9 +29,6 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     /** Whether a call of another shard is known to wait for the row. */
     boolean isContended;
 
-    /** Whether that was known of some row of its {@link OptimisticGroup} before this one was tracked. */
-    boolean hadContendedGroup;
-
     /** The key of the row's own outbox row, if it was changed and stayed here. */
     long outboxKey = Outbox.NO_KEY;
 
@@ -115,10 +112,6 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
                 && ExcludedKeys.isExcluded(key, valueArray, 0, valueLength);
     }
 
-    boolean mayBeContended() {
-        return isContended || hadContendedGroup;
-    }
-
     int getChargedBytes() {
         return (valueArray == smallValue ? 0 : valueArray.length) + insertedRows.getHeapBytes();
     }
@@ -169,7 +162,6 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
         }
         isChanged = false;
         isContended = false;
-        hadContendedGroup = false;
 
         setContenderTimestamp(CallTimestamps.NONE);
         setPresent(false);

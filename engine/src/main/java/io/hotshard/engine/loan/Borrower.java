@@ -362,7 +362,6 @@ final class Borrower {
         BorrowedRow row = pendingRow != null ? pendingRow : addRow(key);
         group.trackRow(rowIndex, row);
         row.limitRetention(group.contenderTimestamp);
-        row.hadContendedGroup = group.contenderTimestamp != CallTimestamps.NONE;
         acceptRow(row, group.getGrant());
         return row;
     }

@@ -6,6 +6,9 @@ import java.util.function.Predicate;
 
 /** Limits how long the rows of an {@link OptimisticGroup} stay here while their calls wait for other owners. */
 final class HeldGrants {
+    /** Outlasts a stall of an overloaded owner, which would otherwise make each call borrow its rows twice. */
+    private static final long UNCONTENDED_TIMEOUT_NS = 200_000_000;
+
     /** In the order of their answers. */
     private final ArrayDeque<OptimisticGroup> groups = new ArrayDeque<>();
 
@@ -18,7 +21,7 @@ final class HeldGrants {
     void expireGroups(long timeNs, Predicate<OptimisticGroup> isContended, Consumer<OptimisticGroup> onTimeout) {
         while (!groups.isEmpty()
                 && (groups.getFirst().callCount == 0
-                        || groups.getFirst().answeredNs <= timeNs - Reservation.UNCONTENDED_HOLD_TIMEOUT_NS)) {
+                        || groups.getFirst().answeredNs <= timeNs - UNCONTENDED_TIMEOUT_NS)) {
             OptimisticGroup group = groups.removeFirst();
             if (group.callCount > 0) {
                 onTimeout.accept(group);

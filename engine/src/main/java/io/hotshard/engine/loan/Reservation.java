@@ -14,9 +14,6 @@ final class Reservation {
     private static final int UNCHARGED = Integer.MIN_VALUE;
     static final long INITIAL_HOLD_TIMEOUT_NS = 50_000_000;
 
-    /** For rows that no other shard needs. It outlasts a busy row's handover and an owner's stall, after which a call would borrow them again. */
-    static final long UNCONTENDED_HOLD_TIMEOUT_NS = 200_000_000;
-
     final long timestamp;
 
     /** Orders the reservations with equal timestamps. */
@@ -143,22 +140,11 @@ final class Reservation {
     void checkHoldTimeout(long nowNs) {
         if (missingRowCount == claimCount || isWaitingOnlyForOwnShard()) {
             holdStartNs = nowNs;
-        } else if (nowNs - holdStartNs >= holdTimeoutNs
-                && (nowNs - holdStartNs >= UNCONTENDED_HOLD_TIMEOUT_NS || holdsContendedRow())) {
+        } else if (nowNs - holdStartNs >= holdTimeoutNs) {
             holdStartNs = nowNs;
             holdTimeoutNs *= 2;
             deferClaims(TrackedRow::isPresent);
         }
-    }
-
-    /** An owned row always counts, since it can also block intervals and scans. */
-    private boolean holdsContendedRow() {
-        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
-            if (claim.row.isPresent() && (!(claim.row instanceof BorrowedRow row) || row.mayBeContended())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Such a gate has a timeout of its own, and the call needs its rows when it opens. */
