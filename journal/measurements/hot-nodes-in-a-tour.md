@@ -31,7 +31,7 @@ The likely cause is that fewer calls share each cache miss before another tenant
 | A relay sends grants only with the next calls, from an interval of 8 ms on (`Uplinks`) | 30% fewer packets from the relays, and 23% fewer acknowledgements, at the same latency. A single event had 4 and 15% fewer packets in all in two seeds, and a median 0 to 3 ms higher. | 150 simulated nodes with 8 hot shards, one seed, 2 s each |
 | A leader runs its links' timers at the cycle's flush, so probes share its packets | Within the noise there | The same |
 | Leaders that share relays all use an interval of 16 ms | Not timed. Real leaders had 58 to 114 batches/s without it, and simulated ones with fast disks about 200. | |
-| A call keeps its uncontended rows for 200 ms instead of 50 | A one-second p99 of 196 instead of 266 | See below |
+| A call keeps its uncontended rows for 200 ms instead of 50 | A one-second p99 of 196 instead of 266 | See below; [later reverted](tour-day.md#a-fifth-and-a-third-of-the-tour) |
 
 **A busy wallet cost three round trips.** At real leaders, 2.4 to 5% of the refunds took over 131 ms, where the median was about 55. Half of the tour's fans have just tried another date.
 A call whose wallet was lent got its other rows, and asked for the wallet again. That took longer than the hold timeout of 50 ms, so it gave those rows back, and borrowed them once more when the wallet had come.

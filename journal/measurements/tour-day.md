@@ -77,7 +77,7 @@ the 50 dates on four nodes, each of which led one shard and followed others. The
 **Questions.** The small runs had an eighth of the rates, so no shard had more than a fifth of the hottest date's load. Do the hottest shards, the shared
 relays and the divided audit carry the full tour? What does the loss of 100 servers cost? Does T7 hold?
 
-`16892bc8` ran `tour-day.json` on 210 ordinary and 90 reserved servers without stored history, with 40 generators. The [manual](../../docs/performance.md#a-tour-on-300-servers) has the figures.
+`16892bc8` ran `tour-day.json` on 210 ordinary and 90 reserved servers without stored history, with 40 generators. The [manual](../../docs/performance.md#a-tour-on-real-servers) has the figures.
 
 - **The sale was overloaded from its first wave**, with 25,000 to 80,000 calls shed each second. The simulator had passed the same rates.
   The eight hot leaders averaged 1.23 busy cores, where these machines stall. The controller had warned about the hottest date, and the scenario forces the isolation.
@@ -108,8 +108,39 @@ It ran for 150 s, and lost the zone at 90 s. Its audit passed too.
 - Next steps: profile a wallet server and a relay at the full rate, use more generators, recalibrate the simulator's costs and the packer's capacity from these runs,
   and give a node's followers its idle event loop.
 
-## A fifth of the tour on 60 servers
+## A fifth and a third of the tour
 
 **Questions.** The 300 servers' hot leaders had 8,000 to 10,500 packets/s whatever their load, which no run on one machine shows. Which connections carry them?
 Where do a hot node, a wallet server and a generator spend their time when each has the load that it has in the full tour? Do the changes that follow from that hold on these machines?
 The remaining machine time allows several runs of this size, and none on 300 servers.
+
+Every rate, watcher count and client count was divided by 5 or 3, with 70% ordinary and 30% reserved two-core servers. Each run had new machines, so **no two columns isolate a change**.
+Runs A to C had a profiler on the reserved nodes.
+
+| | A | B | C | D |
+|---|---|---|---|---|
+| Commit; servers; seconds | 1aa4e15e; 60; 90 | 7cdfd6cd; 100; 90 | 4dce18a2; 60; 90 | 6a5e9d01; 100; 180 |
+| Generators, with their cores | 10 of 2 | 16 of 2, with the feed and the archive | 7 of 4 | 11 of 4 |
+| Shed calls | 3,347,524 | 760,767 | 216,560 | 0 |
+| Paid p50; p99; worst event's p99, ms | 157; 1,679; 2,884 | 167; 2,130; 3,015 | 81; 487; 1,245 | 74; 154; 295 |
+| Longest gap of an event; of a wallet shard, ms | 449; 294 | 439; 220 | 294; 262 | 310; 1,683 |
+| Send lag p99, ms | 22 | 1,516 | 2.8 | 2.9 |
+| Hot leaders' busy cores; steal | 1.12; 0.30 | 0.72; 0.15 | 0.70; 0.04 | 0.73; 0.01 |
+| Wallet leaders' busy cores; steal | 0.93; 0.13 | 0.91; 0.20 | 0.93; 0.07 | 0.94; 0.02 |
+| Audit | Not awaited | Passed | Passed | Passed |
+
+- **A reproduced the overload.** Four of 18 reserved nodes led, and each also followed two other shards. It did not reproduce the 9,000 packets/s: the leaders had 2,500.
+  [The packer](hot-nodes-in-a-tour.md) and [the responses to busy machines](../design/busy-machines.md) changed before B.
+- **B carried the rate, but measured its generators.** Dividing the archive among them was a mistake, since they had no CPU time to spare. Consumers now get their own hosts.
+  After the zone's loss one shard shed until the end: its leader had 0.4 to 0.9 cores of steal, and its only other replica was half as fast.
+- **C shed in seconds 26 to 45 on one shard.** Its leader had 0.8 cores of steal, and the former leader still reported its old, low speed. Such a report now expires after 15 s under load.
+- **D is the first valid run of a tour on real servers, and had the least steal.** Most seconds had a paid p99 of 115 to 165 ms. Two figures missed:
+  - Two wallet shards paid nothing for 1.7 s, just as the zone restarted. One node led one of them, and was the only live follower of the other. In that second it handled 213 packets instead of 5,000,
+    with idle CPUs and no steal. Why is unknown. With a zone down, no other replica could commit.
+  - The worst event's p99 was 295 ms. The seconds above 250 were 61 to 65, when steal peaked, 101, at the zone's loss, and 134, 135, 139, 148, 149 and 162, after its return. The last four were not traced.
+- Before C's tour, uniform background ran at 7,300 calls/s per ordinary server for 20 s: p99 104 ms, nothing shed, audit passed.
+
+**One change of C and D was reverted afterwards.** Holding a waiting call's uncontended rows for 200 ms instead of 50 (e93fa21f) raised the longest latency of `LedgerContentionTest`'s `COARSE_TIME` case from 396 to 1,031 ms,
+above its limit of 1,000. Its own gain was uncertain, so 1377a636 removed it. The tour has not run on real servers without it.
+
+**Still unanswered:** the full rate of the hottest date, 300 servers, and 1,000 machines.
