@@ -136,6 +136,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A first reading of the manual, and faults during upgrades, in containers and in `prepare-stop`](measurements/manual-upgrades-and-containers.md)
 - [An independent test of the memory budget](measurements/memory-limits.md)
 - [String keys and import under faults](measurements/object-keys-and-import-faults.md)
+- [One machine, for release 0.4.0](measurements/one-machine-for-0.4.0.md)
 - [Tracing the slowest paid orders, and the start of a sale](measurements/one-machine-tail.md)
 - [The targets on one machine](measurements/one-machine-targets.md)
 - [Rollback, tokens, settings, readiness and shared shards under faults](measurements/operations-under-faults.md)
