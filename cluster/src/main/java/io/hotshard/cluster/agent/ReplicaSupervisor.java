@@ -61,9 +61,14 @@ final class ReplicaSupervisor {
         markersByShardId = files.readMarkers();
     }
 
-    /** Finishes the deletions that a crash may have interrupted. */
+    /**
+     * Finishes the deletions that a crash may have interrupted. It skips a shard whose next replica is being created, because
+     * the creation deletes the old files itself, and a later deletion would remove the new ones.
+     */
     void resumeDeletions() {
-        markersByShardId.values().stream().filter(Marker::isTombstone).forEach(this::deleteFiles);
+        markersByShardId.values().stream()
+                .filter(marker -> marker.isTombstone() && !busyShardIds.contains(marker.shardId()))
+                .forEach(this::deleteFiles);
     }
 
     SortedSet<Integer> getOpenShardIds() {
