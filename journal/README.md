@@ -378,6 +378,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)
 - [A restarted replica won the election, and then replayed its log](bugs/replication/replaying-leader.md)
+- [A resumed deletion removed the files of a new replica](bugs/replication/resumed-deletion-removes-a-new-replica.md)
 - [A node that changed its role in one version had no replica](bugs/replication/role-change-in-one-version.md)
 - [A leader with a slow CPU kept leading](bugs/replication/slow-leader-keeps-leading.md)
 - [A batch of slow ticketing calls deposed its leader](bugs/replication/slow-round-causes-election.md)

@@ -277,6 +277,30 @@ final class ArbiterScenarioTest {
     }
 
     @Test
+    void keepsTheFilesOfAReplicaThatIsAssignedBeforeTheFirstPollAfterARestart() {
+        int nodeId = getReplicas().arbiterNodeIds().getFirst();
+        SimulatedNode node = test.getNode(nodeId);
+        List<Integer> survivorNodeIds = listSurvivorNodeIds();
+        survivorNodeIds.forEach(survivorId -> test.getNode(survivorId).crashProcess(true));
+        test.events.runFor(5_000);
+        ClusterState state = test.getState();
+
+        for (int lastNodeId : List.of(LOST_NODE_IDS.getFirst(), nodeId)) {
+            ShardRecord changed = state.getShard(0)
+                    .withReplicas(ReplicaSet.createStable(
+                            List.of(survivorNodeIds.getFirst(), survivorNodeIds.getLast(), lastNodeId)));
+            long version = state.getVersion();
+            state = state.applyDelta(new StateDelta(version, version + 1, List.of(), List.of(changed), List.of()));
+            byte[] frame = Update.createUpdate(state, version).encodeFrame();
+            restartNodes(List.of(nodeId));
+            node.getAgent().deliverInput(agent -> agent.receiveFrame(survivorNodeIds.getFirst(), frame));
+            test.events.runFor(2_000);
+        }
+
+        assertFalse(node.getHost(0).getFiles().copyFiles().isEmpty());
+    }
+
+    @Test
     void refusesTheChangeFeedAndTheArchive() {
         ReplicaHost arbiter =
                 test.getNode(getReplicas().arbiterNodeIds().getFirst()).getHost(0);
