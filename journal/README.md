@@ -115,6 +115,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The change feed under faults on real processes](measurements/change-feed-faults.md)
 - [An independent check of the fixes to deploys and witnesses](measurements/check-of-deploy-and-witness-fixes.md)
 - [Checks of 0974776f](measurements/checks-of-0974776f.md)
+- [The checks of 10c2946e](measurements/checks-of-10c2946e.md)
 - [The history check and the regression scripts after the correctness fixes](measurements/correctness-checks.md)
 - [What the correctness fixes cost together](measurements/cost-of-correctness.md)
 - [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
