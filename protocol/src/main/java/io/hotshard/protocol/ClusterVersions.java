@@ -17,8 +17,11 @@ public record ClusterVersions(int oldest, int latest, int active) {
     /** Nodes compress the complete cluster state, in their caches and for each other. */
     public static final int V2 = 2;
 
+    /** The formats and protocol rules of release 0.5.0, which journal/design/rolling-upgrades.md lists. */
+    public static final int V3 = 3;
+
     /** This release, before it has learned any cluster's version. RollingUpgradeTest derives other releases from this line. */
-    public static final ClusterVersions SUPPORTED = new ClusterVersions(V1, V2, V1);
+    public static final ClusterVersions SUPPORTED = new ClusterVersions(V1, V3, V1);
 
     public ClusterVersions withActive(int version) {
         return new ClusterVersions(oldest, latest, version);
