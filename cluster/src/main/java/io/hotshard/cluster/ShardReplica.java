@@ -122,6 +122,7 @@ public final class ShardReplica implements AutoCloseable {
                 environment.network(),
                 clock,
                 environment.random(),
+                environment.clusterVersion(),
                 environment.decoderThread());
         ReplicaOptions replicaOptions = new ReplicaOptions(
                 nodeId,

@@ -9,6 +9,7 @@ import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.node.ReplicaLifecycle;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Directory;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final Map<Integer, SimulatedShard> shardsById = new HashMap<>();
     private final Map<Integer, CopyChecker> copyCheckersByShardId = new HashMap<>();
     private final Requests requests;
+    private final int initialClusterVersion;
 
     private ClusterState latestState = ClusterState.EMPTY;
     private List<SimulatedShard> shards = List.of();
@@ -50,6 +52,11 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public SimulatedCluster(long seed, Catalog catalog, ClusterOptions options) {
+        this(seed, catalog, options, ClusterVersions.SUPPORTED.latest());
+    }
+
+    SimulatedCluster(long seed, Catalog catalog, ClusterOptions options, int initialClusterVersion) {
+        this.initialClusterVersion = initialClusterVersion;
         random = new SplittableRandom(seed);
         this.options = options;
         this.catalog = catalog;
@@ -211,6 +218,10 @@ public final class SimulatedCluster implements AutoCloseable {
     String describeShards() {
         return String.join(
                 "", shards.stream().map(SimulatedShard::describeReplicas).toList());
+    }
+
+    int getInitialClusterVersion() {
+        return initialClusterVersion;
     }
 
     ClusterOptions getOptions() {

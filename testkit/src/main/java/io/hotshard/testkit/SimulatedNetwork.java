@@ -186,7 +186,11 @@ final class SimulatedNetwork {
         if (frameFilter.admitFrame(sender.getNodeId(), receiver.getNodeId(), frame)
                 && !isBlockedReplication(sender.getEndpoint(), frame)
                 && random.nextDouble() >= frameFaults.lossRate) {
-            Runnable delivery = () -> receiver.receivePeerFrame(sender.getNodeId(), frame);
+            int clusterVersion = sender.getClusterVersion();
+            Runnable delivery = () -> {
+                receiver.raiseClusterVersion(clusterVersion);
+                receiver.receivePeerFrame(sender.getNodeId(), frame);
+            };
             scheduleDelivery(sender, receiver, delivery);
             // Nothing sends a RELAY frame twice, and NOT_APPLIED for a relayed call depends on that.
             if (random.nextDouble() < frameFaults.duplicationRate && Frames.getType(frame) != FrameType.RELAY) {

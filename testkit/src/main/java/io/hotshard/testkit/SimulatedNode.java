@@ -43,6 +43,7 @@ final class SimulatedNode implements Clock {
     private boolean executingTask;
     private boolean paused;
     private int startCount;
+    private int clusterVersion;
     private long clockBaseNs;
     private long clockBaseSimulatedNs;
     private int clockSlowdown = 1;
@@ -62,6 +63,16 @@ final class SimulatedNode implements Clock {
         cpu = new SimulatedCpu(events, this::runTask);
         agent = new SimulatedAgent(this, events, random.split());
         replicaSeed = random.nextLong();
+        clusterVersion = cluster.getInitialClusterVersion();
+    }
+
+    int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** A node learns a version from the directory, or from any peer before that peer's next frame. */
+    void raiseClusterVersion(int version) {
+        clusterVersion = Math.max(clusterVersion, version);
     }
 
     /** Returns the host of a shard's replica, whose files are empty at first. */

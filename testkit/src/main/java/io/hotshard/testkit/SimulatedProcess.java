@@ -135,6 +135,7 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
                     state.createDelta(cluster.getLatestState().getVersion()));
         }
         cluster.observeState(state);
+        node.raiseClusterVersion(FinalizedVersion.readVersion(state));
         for (SettingRecord setting : state.getSettings()) {
             if (!runtime.hasSettingListener(setting.name())) {
                 runtime.addSettingListener(setting.name(), this::applySettingLater);
@@ -154,7 +155,7 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
 
     @Override
     public int getClusterVersion() {
-        return FinalizedVersion.readVersion(runtime.getState());
+        return node.getClusterVersion();
     }
 
     @Override

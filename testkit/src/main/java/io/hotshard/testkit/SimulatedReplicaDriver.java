@@ -157,6 +157,7 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
                 environment.random(),
                 new DiskBudget(),
                 environment.heapBudget(),
+                environment.clusterVersion(),
                 environment.decoderThread()));
         loadedReplica = replica;
         if (!cluster.getOptions().runsAgents()) {

@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.engine.loan.EarlyGrantStatus;
+import io.hotshard.protocol.ClusterVersions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -88,7 +89,8 @@ public final class Simulation {
             options = SimulatedOperator.addControlPlane(options, random);
         }
         Catalog catalog = new Catalog(workload.getApplication(), 0, workload.getMonitor());
-        try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), catalog, options)) {
+        try (SimulatedCluster cluster =
+                new SimulatedCluster(random.nextLong(), catalog, options, selectInitialVersion(seed))) {
             if (mode == SimulationMode.INJECTED_ERRORS) {
                 cluster.setErrorInjector(new ErrorInjector(random.split()));
             }
@@ -310,5 +312,13 @@ public final class Simulation {
         if (feeds != null) {
             feeds.checkFeeds();
         }
+    }
+
+    /** Every fourth run starts at an earlier cluster version, until the simulated operator finalizes the upgrade. */
+    private static int selectInitialVersion(long seed) {
+        ClusterVersions versions = ClusterVersions.SUPPORTED;
+        return Math.floorMod(seed, 4) == 3
+                ? versions.oldest() + Math.floorMod(seed / 4, versions.latest() - versions.oldest())
+                : versions.latest();
     }
 }

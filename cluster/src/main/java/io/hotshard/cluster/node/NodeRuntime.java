@@ -341,6 +341,7 @@ public final class NodeRuntime implements NodeHost {
                 platform.createRandom(shardId),
                 diskBudget,
                 memoryBudget.getHeap(),
+                platform::getClusterVersion,
                 platform.findDecoderThread());
     }
 

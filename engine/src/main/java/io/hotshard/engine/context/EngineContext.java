@@ -7,6 +7,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.storage.checkpoint.ShardStore;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The identity, settings and collaborators of one replica's engine.
  *
  * @param allowsTimeDecrease whether a time or an expiry floor that wrong clocks have left returns to the present
+ * @param clusterVersion the active cluster version. It never decreases, and any thread can read it.
  */
 public record EngineContext(
         int nodeId,
@@ -32,4 +34,5 @@ public record EngineContext(
         PeerNetwork network,
         Clock clock,
         RandomGenerator random,
+        IntSupplier clusterVersion,
         @Nullable Consumer<Runnable> decoderThread) {}
