@@ -18,6 +18,7 @@ import io.hotshard.client.core.WatchTable;
 import io.hotshard.client.core.Watcher;
 import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.SystemClock;
+import io.hotshard.protocol.Hello;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
@@ -35,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,14 @@ final class CoreDriver {
     private long timerTimeNs = Long.MAX_VALUE;
 
     CoreDriver(ClusterFile cluster, String token, ClientOptions options, EventLoop eventLoop) {
-        this(cluster, listAddresses(cluster), token, options, eventLoop, new LatestPositions());
+        this(
+                cluster,
+                listAddresses(cluster),
+                token,
+                options,
+                eventLoop,
+                new LatestPositions(),
+                () -> Hello.NO_TOKEN_LIST_VERSION);
     }
 
     /** Contacts seedAddresses instead of the nodes of cluster. */
@@ -100,13 +109,15 @@ final class CoreDriver {
             String token,
             ClientOptions options,
             EventLoop eventLoop,
-            SeenPositions positions) {
+            SeenPositions positions,
+            LongSupplier tokenListVersion) {
         SslContext tlsContext =
                 cluster.caCertificate() == null ? null : ClientTls.createContext(cluster.caCertificate());
         this.eventLoop = eventLoop;
         this.positions = positions;
         this.maxHandOffCount = options.maxPendingCalls();
-        this.connector = new NettyConnector(eventLoop, tlsContext, this::requestPoll, this::handleFailure);
+        this.connector =
+                new NettyConnector(eventLoop, tlsContext, tokenListVersion, this::requestPoll, this::handleFailure);
         this.coreFactory = addresses -> new ClientCore(
                 addresses,
                 cluster.clusterId(),

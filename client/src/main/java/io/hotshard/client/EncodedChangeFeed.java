@@ -18,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +46,14 @@ public final class EncodedChangeFeed implements AutoCloseable {
             Map<Integer, String> seedAddresses,
             Subscription subscription,
             EventLoop eventLoop,
+            LongSupplier tokenListVersion,
             Consumer<EncodedChangeFeed> onClosed) {
         this.eventLoop = eventLoop;
         this.onClosed = onClosed;
         this.connector = new NettyConnector(
                 eventLoop,
                 cluster.caCertificate() == null ? null : ClientTls.createContext(cluster.caCertificate()),
+                tokenListVersion,
                 this::pollConsumer,
                 this::handleFailure);
         this.consumer = new ChangeConsumer(

@@ -17,6 +17,7 @@ import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.ExportRange;
 import io.hotshard.client.core.FunctionCall;
+import io.hotshard.client.core.LatestPositions;
 import io.hotshard.client.core.SeenPositions;
 import io.hotshard.client.core.Watch;
 import io.hotshard.client.core.WatchListener;
@@ -24,6 +25,7 @@ import io.hotshard.client.core.WatchTable;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Hello;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
@@ -36,8 +38,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,7 @@ public final class HotshardClient implements AutoCloseable {
     private final long defaultTimeoutNs;
     private final EventLoop eventLoop;
     private final boolean ownsEventLoop;
+    private final LongSupplier tokenListVersion;
     private final CoreDriver driver;
     private final Set<CoreDriver> privilegedDrivers = ConcurrentHashMap.newKeySet();
     private final Set<EncodedChangeFeed> openFeeds = ConcurrentHashMap.newKeySet();
@@ -67,12 +72,29 @@ public final class HotshardClient implements AutoCloseable {
     private @Nullable CoreDriver bulkDriver;
 
     private HotshardClient(ClusterFile cluster, ClientOptions options, EventLoopGroup group, boolean ownsEventLoop) {
+        this(cluster, options, group, ownsEventLoop, () -> Hello.NO_TOKEN_LIST_VERSION);
+    }
+
+    private HotshardClient(
+            ClusterFile cluster,
+            ClientOptions options,
+            EventLoopGroup group,
+            boolean ownsEventLoop,
+            LongSupplier tokenListVersion) {
         this.cluster = cluster;
         this.options = options;
         this.defaultTimeoutNs = TimeUnit.NANOSECONDS.convert(options.timeout());
         this.eventLoop = group.next();
         this.ownsEventLoop = ownsEventLoop;
-        this.driver = new CoreDriver(cluster, cluster.token(), options, eventLoop);
+        this.tokenListVersion = tokenListVersion;
+        this.driver = new CoreDriver(
+                cluster,
+                CoreDriver.listAddresses(cluster),
+                cluster.token(),
+                options,
+                eventLoop,
+                new LatestPositions(),
+                tokenListVersion);
     }
 
     public static HotshardClient connect(ClusterFile cluster) {
@@ -98,6 +120,12 @@ public final class HotshardClient implements AutoCloseable {
     /** Returns at once a client that connects in the background. Calls wait for that within their timeouts. */
     public static HotshardClient create(ClusterFile cluster, ClientOptions options, EventLoopGroup group) {
         return new HotshardClient(cluster, options, group, false);
+    }
+
+    /** Like {@link #create}, for a node that forwards requests; see {@link Hello#tokenListVersion}. Applications do not need it. */
+    public static HotshardClient createForNode(
+            ClusterFile cluster, EventLoop eventLoop, LongSupplier tokenListVersion) {
+        return new HotshardClient(cluster, ClientOptions.DEFAULT, eventLoop, false, tokenListVersion);
     }
 
     public <A extends Record, V extends Record> Result<V> call(TransactionFunction<A, V> function, A arguments) {
@@ -178,12 +206,24 @@ public final class HotshardClient implements AutoCloseable {
     /** Does the same for a caller that has seen positions. This client's own positions do not apply. */
     public CompletableFuture<byte[]> forwardCall(
             EncodedCall call, @Nullable RequestId requestId, SeenPositions positions) {
+        return forwardCall(call, requestId, positions, () -> false);
+    }
+
+    /** Does the same for a caller whose token can be revoked meanwhile; see {@link #cancelRevokedCalls}. */
+    public CompletableFuture<byte[]> forwardCall(
+            EncodedCall call, @Nullable RequestId requestId, SeenPositions positions, BooleanSupplier isRevoked) {
         CompletableFuture<byte[]> future = new CompletableFuture<>();
         FunctionCall<byte[]> forwardedCall =
                 new FunctionCall<>(call, FunctionCall.RESULT_COPIER, requestId, new FutureCallback<>(future));
         forwardedCall.bindPositions(positions);
+        forwardedCall.setRevocationCheck(isRevoked);
         driver.submitCall(forwardedCall, defaultTimeoutNs);
         return future;
+    }
+
+    /** Once the result is complete, no further attempt is sent for a forwarded write whose token is revoked. */
+    public CompletableFuture<?> cancelRevokedCalls() {
+        return driver.invokeCore(ClientCore::cancelRevokedCalls).exceptionally(closedError -> 0);
     }
 
     /**
@@ -262,7 +302,8 @@ public final class HotshardClient implements AutoCloseable {
                 cluster.getPrivilegedToken(),
                 ClientOptions.DEFAULT,
                 eventLoop,
-                driver.getSeenPositions());
+                driver.getSeenPositions(),
+                tokenListVersion);
         privilegedDrivers.add(adminDriver);
         try {
             // Either close() finds adminDriver, or this test finds closed.
@@ -298,6 +339,7 @@ public final class HotshardClient implements AutoCloseable {
                 Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses)),
                 feedOptions.createSubscription(tables, bufferBytes),
                 eventLoop,
+                tokenListVersion,
                 openFeeds::remove);
         openFeeds.add(feed);
         try {
@@ -358,7 +400,8 @@ public final class HotshardClient implements AutoCloseable {
                     cluster.getPrivilegedToken(),
                     options,
                     eventLoop,
-                    driver.getSeenPositions());
+                    driver.getSeenPositions(),
+                    tokenListVersion);
             privilegedDrivers.add(bulkDriver);
         }
         return bulkDriver;

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets on one event loop. Frames are written at {@link #flushConnections}, in one system call per connection. */
@@ -52,6 +53,7 @@ final class NettyConnector implements Connector {
 
     private final EventLoop eventLoop;
     private final @Nullable SslContext tlsContext;
+    private final LongSupplier tokenListVersion;
     private final Runnable eventCallback;
     private final Consumer<Throwable> failureCallback;
     private final Set<SocketConnection> openConnections = new HashSet<>();
@@ -61,12 +63,19 @@ final class NettyConnector implements Connector {
     NettyConnector(
             EventLoop eventLoop,
             @Nullable SslContext tlsContext,
+            LongSupplier tokenListVersion,
             Runnable eventCallback,
             Consumer<Throwable> failureCallback) {
         this.failureCallback = failureCallback;
         this.eventLoop = eventLoop;
         this.tlsContext = tlsContext;
+        this.tokenListVersion = tokenListVersion;
         this.eventCallback = eventCallback;
+    }
+
+    @Override
+    public long getTokenListVersion() {
+        return tokenListVersion.getAsLong();
     }
 
     @Override

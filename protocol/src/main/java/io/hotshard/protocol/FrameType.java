@@ -31,5 +31,7 @@ public enum FrameType {
     /** A node has received bytes on this connection, and has nothing else to send. No body. */
     ACKNOWLEDGEMENT,
     /** Between two nodes, before the first frame of a newly active version. The body is {@link ClusterVersions}. */
-    CLUSTER_VERSION
+    CLUSTER_VERSION,
+    /** Between two nodes that support cluster version 3: the version of the sender's token list, and the list if it is newer. */
+    TOKEN_LIST
 }

@@ -12,10 +12,26 @@ import io.hotshard.api.codec.MalformedDataException;
  * @param nodeId the sender, or {@link Frames#NO_NODE} for a client
  * @param processId a random number that the sending node drew at its start
  * @param probe whether the sender only asks for the receiver's processId, and then closes the connection
+ * @param tokenListVersion from a node that forwards requests as a client, the version of the token list that authorizes
+ *     them. The frame omits {@link #NO_TOKEN_LIST_VERSION}.
  */
 public record Hello(
-        NodeIdentity target, int nodeId, long processId, boolean probe, String token, ClusterVersions versions) {
+        NodeIdentity target,
+        int nodeId,
+        long processId,
+        boolean probe,
+        String token,
+        ClusterVersions versions,
+        long tokenListVersion) {
     public static final long NO_PROCESS = 0;
+
+    /** Of an application, a peer, or a node of release 0.4.0. No token list is newer. */
+    public static final long NO_TOKEN_LIST_VERSION = Long.MAX_VALUE;
+
+    public Hello(
+            NodeIdentity target, int nodeId, long processId, boolean probe, String token, ClusterVersions versions) {
+        this(target, nodeId, processId, probe, token, versions, NO_TOKEN_LIST_VERSION);
+    }
 
     /** For a sender that does not know the cluster's version. */
     public Hello(NodeIdentity target, int nodeId, long processId, boolean probe, String token) {
@@ -24,6 +40,10 @@ public record Hello(
 
     public static Hello createForClient(NodeIdentity target, String token) {
         return new Hello(target, Frames.NO_NODE, NO_PROCESS, false, token);
+    }
+
+    public Hello withTokenListVersion(long version) {
+        return new Hello(target, nodeId, processId, probe, token, versions, version);
     }
 
     public byte[] encodeFrame() {
@@ -36,6 +56,9 @@ public record Hello(
         writer.writeBoolean(probe);
         writer.writeString(token);
         versions.encode(writer);
+        if (tokenListVersion != NO_TOKEN_LIST_VERSION) {
+            writer.writeLong(tokenListVersion);
+        }
         return writer.toByteArray();
     }
 
@@ -52,7 +75,8 @@ public record Hello(
                 reader.readLong(),
                 reader.readBoolean(),
                 reader.readString(),
-                ClusterVersions.decode(reader));
+                ClusterVersions.decode(reader),
+                reader.getRemainingBytes() < Long.BYTES ? NO_TOKEN_LIST_VERSION : reader.readLong());
     }
 
     @Override

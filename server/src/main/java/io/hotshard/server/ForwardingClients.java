@@ -2,7 +2,6 @@ package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
-import io.hotshard.client.core.ClientOptions;
 import io.hotshard.server.node.Node;
 import java.util.List;
 
@@ -12,9 +11,13 @@ public final class ForwardingClients implements AutoCloseable {
 
     public ForwardingClients(Node node, ClusterFile cluster) {
         this.clients = node.getClientEventLoops().stream()
-                .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop)
+                .map(loop -> HotshardClient.createForNode(
+                                cluster,
+                                loop,
+                                () -> node.getTokens().getEnforcedList().version())
                         .setLocalNodeId(node.getNodeId()))
                 .toList();
+        clients.forEach(client -> node.addRevocationCanceller(client::cancelRevokedCalls));
     }
 
     public HotshardClient getCurrentLoopClient() {

@@ -95,7 +95,8 @@ public final class OperatorRoutes {
                     request.token().name(),
                     LogText.escapeControlCharacters(setting.name()));
         }
-        return node.submitCommand(command).thenApply(version -> ApiResponse.createJson(Map.of("version", version)));
+        return node.submitCommand(command, request.revocationCheck())
+                .thenApply(version -> ApiResponse.createJson(Map.of("version", version)));
     }
 
     private CompletionStage<ApiResponse> forceVerification(ApiRequest request) {

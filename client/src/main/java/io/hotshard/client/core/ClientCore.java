@@ -57,6 +57,8 @@ public final class ClientCore {
     private static final CallError HOME_UNSETTLED = new CallError(
             ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the call did not reach its home partition in time");
 
+    private static final String REVOKED_MESSAGE = "the token of the call has been revoked";
+
     private final ClientOptions options;
     private final Clock clock;
     private final RandomGenerator random;
@@ -222,10 +224,26 @@ public final class ClientCore {
         failUnsentCalls(ErrorCode.UNAVAILABLE, "the client is closed");
     }
 
+    /** Fails the calls whose token is revoked, and returns their count. Merged reads continue, since they have no effect. */
+    public int cancelRevokedCalls() {
+        List<PendingCall<?>> calls = removeWaitingCalls(PendingCall::isRevoked);
+        callsInBackoff.removeIf(call -> call.isRevoked() && calls.add(call));
+        for (NodeConnection node : pool.getNodes()) {
+            for (PendingCall<?> call : node.getCalls().removeCalls(PendingCall::isRevoked)) {
+                routes.getRoute(call).abandonAttempt(call);
+                calls.add(call);
+            }
+        }
+        calls.forEach(call -> releaseCall(call).reportError(ErrorCode.UNAUTHENTICATED, REVOKED_MESSAGE));
+        return calls.size();
+    }
+
     private boolean admitCall(PendingCall<?> call, long timeoutNs) {
         int argumentBytes = call.getArgumentBytes();
         if (closed) {
             call.reportError(ErrorCode.UNAVAILABLE, "the client is closed");
+        } else if (call.isRevoked()) {
+            call.reportError(ErrorCode.UNAUTHENTICATED, REVOKED_MESSAGE);
         } else if (argumentBytes > Limits.MAX_ARGUMENT_BYTES) {
             call.reportError(
                     ErrorCode.TOO_LARGE,

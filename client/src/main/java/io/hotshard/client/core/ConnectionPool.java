@@ -266,6 +266,7 @@ final class ConnectionPool {
         }
         Connector.Connection connection = connector.openConnection(nodeId, getAddress(nodeId), listener);
         connection.sendFrame(Hello.createForClient(new NodeIdentity(clusterId, nodeId), token)
+                .withTokenListVersion(connector.getTokenListVersion())
                 .encodeFrame());
         return connection;
     }

@@ -1,5 +1,7 @@
 package io.hotshard.client.core;
 
+import io.hotshard.protocol.Hello;
+
 /** Opens connections to nodes. No method here blocks or calls a {@link Listener} before it returns. */
 public interface Connector {
     /** An ordered stream of frames in each direction. */
@@ -25,4 +27,9 @@ public interface Connector {
     }
 
     Connection openConnection(int nodeId, String address, Listener listener);
+
+    /** Returns the {@link Hello#tokenListVersion} of a connection that opens now. */
+    default long getTokenListVersion() {
+        return Hello.NO_TOKEN_LIST_VERSION;
+    }
 }

@@ -11,6 +11,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.transport.read.ReadGroup;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     /** Null until the submission, unless the call is forwarded for another caller. */
     private @Nullable SeenPositions positions;
+
+    /** Null unless a node forwards the call for another caller. */
+    private @Nullable BooleanSupplier revocationCheck;
 
     long submittedNs;
     long lastSentNs = Long.MAX_VALUE;
@@ -74,6 +78,14 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
         if (positions == null) {
             positions = callerPositions;
         }
+    }
+
+    public final void setRevocationCheck(BooleanSupplier isRevoked) {
+        revocationCheck = isRevoked;
+    }
+
+    final boolean isRevoked() {
+        return revocationCheck != null && revocationCheck.getAsBoolean();
     }
 
     final SeenPositions getPositions() {

@@ -69,6 +69,16 @@ final class CommandSender {
                 state.getShard(DirectoryShard.SHARD_ID).replicas().getNodeIds();
         for (long requestNumber : List.copyOf(commandsByRequestNumber.keySet())) {
             PendingCommand command = Objects.requireNonNull(commandsByRequestNumber.get(requestNumber));
+            if (command.callback.isRevoked()) {
+                commandsByRequestNumber.remove(requestNumber);
+                command.callback.completeCommand(
+                        0,
+                        new HotshardException(
+                                ErrorCode.UNAUTHENTICATED,
+                                Outcome.UNKNOWN,
+                                "the token of the command has been revoked"));
+                continue;
+            }
             if (nowMs < command.nextAttemptMs) {
                 continue;
             }

@@ -58,6 +58,11 @@ public final class NodeAgent {
     @FunctionalInterface
     public interface CommandCallback {
         void completeCommand(long version, @Nullable HotshardException error);
+
+        /** Returns whether the token that has authorized the command is revoked, which ends its repetitions. */
+        default boolean isRevoked() {
+            return false;
+        }
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAgent.class);
@@ -181,6 +186,13 @@ public final class NodeAgent {
     /** Sends command to the controller. callback runs on the agent's thread, within about ten poll intervals. */
     public void submitCommand(Command command, CommandCallback callback) {
         commands.addCommand(command, callback);
+    }
+
+    /** See {@link Controller#dropPendingCommands}. */
+    public void dropHeldCommands() {
+        if (controller != null) {
+            controller.dropPendingCommands();
+        }
     }
 
     /** Stores what this node has witnessed. onFinished runs on the agent's thread, also after a failure. */

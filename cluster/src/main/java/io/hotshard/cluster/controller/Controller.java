@@ -147,6 +147,11 @@ public final class Controller {
         }
     }
 
+    /** Forgets the undecided commands. Their senders repeat those whose tokens are still valid. */
+    public void dropPendingCommands() {
+        pendingCommands.clear();
+    }
+
     /** Replaces the delays and thresholds of the policies. */
     public void updateOptions(ControlOptions newOptions) {
         view.setOptions(newOptions);

@@ -152,6 +152,14 @@ public final class NodeRuntime implements NodeHost {
         executeTask(() -> agent.submitCommand(command, callback));
     }
 
+    /** See {@link NodeAgent#dropHeldCommands}. onDropped runs on the agent's thread. */
+    public void dropHeldCommands(Runnable onDropped) {
+        executeTask(() -> {
+            agent.dropHeldCommands();
+            onDropped.run();
+        });
+    }
+
     /** Gives listener the current value of a cluster-wide setting, if it has one, and each later value. */
     public void addSettingListener(String settingName, SettingListener listener) {
         executeTask(() -> {

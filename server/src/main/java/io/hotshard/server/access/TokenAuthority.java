@@ -5,6 +5,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.Credentials;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -17,15 +18,32 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the token of a secret on one node, and closes the connections of a secret that is removed. Thread-safe. */
+/**
+ * Finds the token of a secret on one node. A removal closes the connections of the secret, and those on which a node
+ * forwards requests that an earlier list has authorized. Thread-safe.
+ */
 public final class TokenAuthority {
+    /** A {@link TokenList} with the version of its setting, which never decreases on a node. */
+    @SuppressWarnings("ArrayRecordComponent") // json is immutable, and lists are not compared.
+    public record EncodedList(long version, byte[] json) {}
+
+    @FunctionalInterface
+    public interface ChangeListener {
+        /** Must not block, and must lead to {@link #markEnforced}. */
+        void handleChange(EncodedList list, boolean canRevokeSecrets);
+    }
+
+    /** What a connection has last presented. See {@link Hello#tokenListVersion}. */
+    private record Credential(String secretHash, long tokenListVersion) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(TokenAuthority.class);
     private static final long WAIT_TIMEOUT_MS = 2_000;
-    private static final AttributeKey<String> SECRET_HASH = AttributeKey.valueOf(TokenAuthority.class, "secretHash");
+    private static final AttributeKey<Credential> CREDENTIAL = AttributeKey.valueOf(TokenAuthority.class, "credential");
 
     private final Map<String, String> hashesByPlaceholder;
     private final Map<String, Token> nodeTokensByHash;
@@ -38,8 +56,13 @@ public final class TokenAuthority {
     /** Null while the node cannot know which tokens are revoked. */
     private volatile @Nullable TokenList tokens;
 
-    private long stateVersion;
-    private byte @Nullable [] settingValue;
+    private volatile EncodedList currentList = new EncodedList(TokenList.INITIAL_VERSION, new byte[0]);
+    private volatile EncodedList enforcedList = currentList;
+
+    /** An earlier list can have a secret that the current one lacks. */
+    private volatile long minValidVersion = TokenList.INITIAL_VERSION;
+
+    private ChangeListener changeListener = (list, _) -> markEnforced(list);
 
     /** Accepts the tokens of init, and no node's. */
     public TokenAuthority(String applicationToken, String adminToken) {
@@ -91,24 +114,48 @@ public final class TokenAuthority {
         return TokenList.INITIAL.equals(tokens);
     }
 
-    /** Takes the tokens of this node's or a peer's cluster state, unless it has those of a later one. */
+    /** Takes the tokens of this node's or a peer's cluster state, unless it has later ones. */
     public synchronized void applyState(ClusterState state) {
         SettingRecord setting = state.findSetting(TokenList.SETTING_NAME);
         if (setting == null) {
             if (state.getVersion() > ClusterState.INITIAL_VERSION) {
                 adoptInitialTokens();
             }
-        } else if (state.getVersion() >= stateVersion) {
-            stateVersion = state.getVersion();
-            if (!Arrays.equals(setting.value(), settingValue)) {
-                settingValue = setting.value();
-                try {
-                    replaceTokens(TokenList.readTokens(state));
-                } catch (IOException | RuntimeException e) {
-                    LOGGER.error("Keeping the previous tokens, because the directory's are invalid: {}", e.toString());
-                }
-            }
+        } else if (setting.version() > currentList.version()
+                // A restored directory can reuse a version for another value.
+                || (setting.version() == currentList.version()
+                        && !Arrays.equals(setting.value(), currentList.json()))) {
+            applyList(new EncodedList(setting.version(), setting.value()));
         }
+    }
+
+    /** Takes the list that a peer has announced, if it is newer. */
+    public synchronized void applyPeerList(EncodedList list) {
+        if (list.version() > currentList.version()) {
+            applyList(list);
+        }
+    }
+
+    public synchronized void setChangeListener(ChangeListener listener) {
+        changeListener = listener;
+    }
+
+    public long getListVersion() {
+        return currentList.version();
+    }
+
+    /** Returns the list that authorizes every request which this node can still forward. */
+    public EncodedList getEnforcedList() {
+        return enforcedList;
+    }
+
+    public void markEnforced(EncodedList list) {
+        enforcedList = list;
+    }
+
+    /** Returns whether a node with that version of the list can accept a secret that this node knows to be revoked. */
+    public boolean isOutdated(long tokenListVersion) {
+        return tokenListVersion < minValidVersion;
     }
 
     /** Has no effect once the node knows any tokens, since a directory that is being recovered can lack the setting. */
@@ -119,14 +166,27 @@ public final class TokenAuthority {
     }
 
     /** Returns the token of secret, and closes channel if secret is removed. Throws UNAUTHENTICATED or UNAVAILABLE. */
-    public Token authenticateChannel(Channel channel, String secret) {
-        String secretHash = Token.hashSecret(secret);
+    public Token authenticateChannel(Channel channel, String secret, long tokenListVersion) {
+        Credential credential = new Credential(Token.hashSecret(secret), tokenListVersion);
         // This precedes the lookup, so either the lookup or a concurrent change sees a removal.
-        if (channel.attr(SECRET_HASH).getAndSet(secretHash) == null) {
+        if (channel.attr(CREDENTIAL).getAndSet(credential) == null) {
             channels.add(channel);
             var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
         }
-        return authenticateHash(secretHash);
+        Token token = authenticateHash(credential.secretHash());
+        if (isOutdated(tokenListVersion)) {
+            throw new HotshardException(
+                    ErrorCode.UNAVAILABLE,
+                    Outcome.NOT_APPLIED,
+                    "the forwarding node's tokenListVersion=" + tokenListVersion + " is below " + minValidVersion);
+        }
+        return token;
+    }
+
+    /** Returns a test of whether the secret that channel has last presented is revoked. Any thread can run it. */
+    public BooleanSupplier createRevocationCheck(Channel channel) {
+        String secretHash = channel.attr(CREDENTIAL).get().secretHash();
+        return () -> !tokensByHash.containsKey(secretHash);
     }
 
     /** Like {@link #authenticateChannel}, for a request that waits while its channel serves another. */
@@ -155,23 +215,49 @@ public final class TokenAuthority {
                 && Token.hashSecret(secret).equals(hashesByPlaceholder.get(TokenList.INITIAL_ADMIN_SECRET));
     }
 
+    private void applyList(EncodedList list) {
+        Map<String, Token> previous = tokensByHash;
+        try {
+            replaceTokens(TokenList.decodeTokens(list.json()));
+        } catch (IOException | RuntimeException e) {
+            LOGGER.error(
+                    "Keeping the previous tokens, because version={} is invalid: {}", list.version(), e.toString());
+            return;
+        }
+        // A version that this node has skipped can have had any secret.
+        boolean canRevokeSecrets = list.version() != currentList.version() + 1
+                || previous.size() == nodeTokensByHash.size()
+                || !tokensByHash.keySet().containsAll(previous.keySet());
+        currentList = list;
+        if (canRevokeSecrets) {
+            minValidVersion = list.version();
+            closeInvalidChannels(previous.keySet());
+        }
+        changeListener.handleChange(list, canRevokeSecrets);
+    }
+
+    private void closeInvalidChannels(Set<String> previousSecretHashes) {
+        for (Channel channel : channels) {
+            Credential credential = channel.attr(CREDENTIAL).get();
+            if (isOutdated(credential.tokenListVersion())
+                    || (previousSecretHashes.contains(credential.secretHash())
+                            && !tokensByHash.containsKey(credential.secretHash()))) {
+                // The pipeline's close would continue to read while TLS sends close_notify behind the unsent bytes.
+                channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+            }
+        }
+    }
+
     private void replaceTokens(@Nullable TokenList newTokens) {
         Map<String, Token> byHash = new HashMap<>(nodeTokensByHash);
         for (Token token : newTokens == null ? List.<Token>of() : newTokens.tokens()) {
             token.secretHashes()
                     .forEach(hash -> byHash.putIfAbsent(hashesByPlaceholder.getOrDefault(hash, hash), token));
         }
-        Map<String, Token> previous = tokensByHash;
         tokensByHash = byHash;
         tokens = newTokens;
         if (newTokens != null) {
             knownTokens.complete(true);
-        }
-        for (Channel channel : channels) {
-            String secretHash = channel.attr(SECRET_HASH).get();
-            if (previous.containsKey(secretHash) && !byHash.containsKey(secretHash)) {
-                var _ = channel.close();
-            }
         }
     }
 }

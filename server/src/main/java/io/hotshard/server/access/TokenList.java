@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 public record TokenList(int formatVersion, List<Token> tokens) {
     public static final String SETTING_NAME = "tokens";
 
+    /** The version of the setting while it is absent. */
+    public static final long INITIAL_VERSION = 0;
+
     /** These stand for the hashes of the secrets in node.json. */
     static final String INITIAL_APPLICATION_SECRET = "applicationToken";
 
@@ -31,9 +34,11 @@ public record TokenList(int formatVersion, List<Token> tokens) {
 
     public static TokenList readTokens(ClusterState state) throws IOException {
         SettingRecord setting = state.findSetting(SETTING_NAME);
-        return setting == null
-                ? INITIAL
-                : Documents.decodeJson(setting.value(), TokenList.class, FORMAT_VERSION, FORMAT_VERSION);
+        return setting == null ? INITIAL : decodeTokens(setting.value());
+    }
+
+    static TokenList decodeTokens(byte[] json) throws IOException {
+        return Documents.decodeJson(json, TokenList.class, FORMAT_VERSION, FORMAT_VERSION);
     }
 
     TokenList addToken(Token token) {

@@ -6,6 +6,7 @@ import io.hotshard.server.access.Token;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pathSuffix the decoded path after a prefix route's path, else empty
  * @param parameters the decoded query parameters
+ * @param revocationCheck whether the secret of token has been revoked since. A route that holds the request must test it.
  */
 public record ApiRequest(
-        String pathSuffix, Map<String, List<String>> parameters, HttpHeaders headers, byte[] body, Token token) {
+        String pathSuffix,
+        Map<String, List<String>> parameters,
+        HttpHeaders headers,
+        byte[] body,
+        Token token,
+        BooleanSupplier revocationCheck) {
     /** Throws PERMISSION_DENIED unless the token can call the function. One that catalog lacks counts as read-only. */
     public void requireFunction(String functionName, Catalog catalog) {
         if (!token.allowsAllCalls()) {

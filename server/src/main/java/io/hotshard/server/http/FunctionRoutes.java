@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class FunctionRoutes {
     }
 
     private final Supplier<FrontEndSchemas> schemaSupplier;
-    private final Function<SeenPositions, FunctionCaller> callerFactory;
+    private final BiFunction<ApiRequest, SeenPositions, FunctionCaller> callerFactory;
     private final PositionHeader positionHeader;
     private final LongSupplier loadSupplier;
     private final HttpCallMonitor monitor;
@@ -50,7 +50,8 @@ public final class FunctionRoutes {
             HttpCallMonitor monitor) {
         this(
                 schemaSupplier,
-                positions -> (call, requestId) -> clientSupplier.get().forwardCall(call, requestId, positions),
+                (request, positions) -> (call, requestId) ->
+                        clientSupplier.get().forwardCall(call, requestId, positions, request.revocationCheck()),
                 clusterId,
                 loadSupplier,
                 monitor);
@@ -58,7 +59,7 @@ public final class FunctionRoutes {
 
     FunctionRoutes(
             Supplier<FrontEndSchemas> schemaSupplier,
-            Function<SeenPositions, FunctionCaller> callerFactory,
+            BiFunction<ApiRequest, SeenPositions, FunctionCaller> callerFactory,
             UUID clusterId,
             LongSupplier loadSupplier,
             HttpCallMonitor monitor) {
@@ -114,7 +115,7 @@ public final class FunctionRoutes {
         return CompletableFuture.completedFuture(call)
                 .thenRun(() -> request.requireFunction(call.getFunctionName(), schemas.current()))
                 .thenCompose(_ -> JsonCallForwarder.fetchResult(
-                        call, schemas, callerFactory.apply(positions), ClientOptions.DEFAULT.timeout()))
+                        call, schemas, callerFactory.apply(request, positions), ClientOptions.DEFAULT.timeout()))
                 .thenCompose(result ->
                         formatter.formatResult(result, bytes -> schemas.formatResult(call.getFunctionName(), bytes)))
                 .handle((json, wrappedFailure) -> {

@@ -6,6 +6,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
+import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.access.Scope;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -128,8 +130,11 @@ public final class HttpRouter {
                 SingleDelivery.validateHeader(request.headers());
                 String pathSuffix = uri.path().substring(route.path().length());
                 byte[] body = ByteBufUtil.getBytes(request.content());
+                BooleanSupplier revocationCheck =
+                        token.equals(ANONYMOUS) ? () -> false : tokens.createRevocationCheck(channel);
                 return route.handler()
-                        .handleRequest(new ApiRequest(pathSuffix, uri.parameters(), request.headers(), body, token));
+                        .handleRequest(new ApiRequest(
+                                pathSuffix, uri.parameters(), request.headers(), body, token, revocationCheck));
             }
         }
         return completedFuture(createUnroutedResponse(request.method(), uri.path()));
@@ -237,7 +242,7 @@ public final class HttpRouter {
             // Such a node has no data, and its status tells an operator why.
             return ANONYMOUS;
         }
-        Token token = tokens.authenticateChannel(channel, secret);
+        Token token = tokens.authenticateChannel(channel, secret, Hello.NO_TOKEN_LIST_VERSION);
         if (!access.admitsScope(token.scope())) {
             throw token.createDenial("this route");
         }

@@ -127,7 +127,7 @@ final class Authenticator {
             SocketChannel channel = connection.getChannel();
             Token token;
             try {
-                token = tokens.authenticateChannel(channel, hello.token());
+                token = tokens.authenticateChannel(channel, hello.token(), hello.tokenListVersion());
             } catch (HotshardException refusal) {
                 connection.closeWithError(refusal.getErrorCode(), String.valueOf(refusal.getMessage()));
                 return;

@@ -11,9 +11,11 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.agent.NodeAgent;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.FinalizedVersion;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
@@ -45,6 +47,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +70,7 @@ public final class Node implements AutoCloseable {
     private final NodeRuntime runtime;
     private final PeerLinks peers;
     private final Authenticator authenticator;
+    private final TokenListEnforcer tokenEnforcer;
     private final Listeners listeners;
     private final HttpAdmission httpAdmission;
     private final HttpCallMonitor httpCallMonitor = new HttpCallMonitor();
@@ -93,6 +97,8 @@ public final class Node implements AutoCloseable {
         this.runtime = platform.getRuntime();
         this.peers = platform.getPeers();
         this.authenticator = new Authenticator(config, platform);
+        this.tokenEnforcer = new TokenListEnforcer(platform.getTokens(), loops, runtime, peers);
+        platform.getTokens().setChangeListener(tokenEnforcer);
         this.httpAdmission = new HttpAdmission(
                 new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), runtime.getMemoryBudget());
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
@@ -120,14 +126,25 @@ public final class Node implements AutoCloseable {
         node.platform.applyClusterSettings(() -> {});
         node.runtime.addSettingListener(
                 ClusterSettings.SETTING_NAME, (_, onApplied) -> node.platform.applyClusterSettings(onApplied));
-        // The platform has applied the tokens of a state before its settings are announced.
-        node.runtime.addSettingListener(TokenList.SETTING_NAME, (_, onApplied) -> onApplied.run());
+        node.runtime.addSettingListener(TokenList.SETTING_NAME, node::confirmTokens);
         node.runtime.addSettingListener(
                 FinalizedVersion.SETTING_NAME,
                 (_, onApplied) ->
                         node.peers.raiseVersion(FinalizedVersion.readVersion(node.getClusterState()), onApplied));
         node.runtime.startAgent();
         return node;
+    }
+
+    /** The platform has offered the tokens of a state before its settings are announced, but a peer's can be newer. */
+    private void confirmTokens(SettingRecord setting, Runnable onApplied) {
+        if (getTokens().getListVersion() <= setting.version()) {
+            tokenEnforcer.runAfterEnforcement(onApplied);
+        }
+    }
+
+    /** See {@link TokenListEnforcer#addCanceller}. */
+    public void addRevocationCanceller(Supplier<CompletableFuture<?>> canceller) {
+        tokenEnforcer.addCanceller(canceller);
     }
 
     public int getNodeId() {
@@ -170,12 +187,25 @@ public final class Node implements AutoCloseable {
 
     /** Sends command to the controller. The result is the version of the cluster state that reflects it. */
     public CompletableFuture<Long> submitCommand(Command command) {
+        return submitCommand(command, () -> false);
+    }
+
+    /** Does the same for a caller whose token can be revoked meanwhile. */
+    public CompletableFuture<Long> submitCommand(Command command, BooleanSupplier revocationCheck) {
         CompletableFuture<Long> result = new CompletableFuture<>();
-        runtime.submitCommand(command, (version, error) -> {
-            if (error == null) {
-                result.complete(version);
-            } else {
-                result.completeExceptionally(error);
+        runtime.submitCommand(command, new NodeAgent.CommandCallback() {
+            @Override
+            public void completeCommand(long version, @Nullable HotshardException error) {
+                if (error == null) {
+                    result.complete(version);
+                } else {
+                    result.completeExceptionally(error);
+                }
+            }
+
+            @Override
+            public boolean isRevoked() {
+                return revocationCheck.getAsBoolean();
             }
         });
         return result;

@@ -15,13 +15,19 @@ import io.netty.channel.ChannelHandlerContext;
 final class PeerHandler extends FrameHandler {
     private final PeerLink link;
     private final FrameDispatcher dispatcher;
+    private final TokenListExchange tokenExchange;
     private boolean hasReadFrame;
     private String closeReason = "the connection closed";
 
-    PeerHandler(Connection connection, PeerLink link, FrameDispatcher dispatcher) {
+    PeerHandler(Connection connection, PeerLink link, FrameDispatcher dispatcher, TokenListExchange tokenExchange) {
         super(connection);
         this.link = link;
         this.dispatcher = dispatcher;
+        this.tokenExchange = tokenExchange;
+    }
+
+    void announceTokenList() {
+        tokenExchange.announceList();
     }
 
     @Override
@@ -39,7 +45,9 @@ final class PeerHandler extends FrameHandler {
         connection.getKeepAlive().recordReceivedFrame();
         if (type == FrameType.CLUSTER_VERSION) {
             adoptVersion(ClusterVersions.decode(Frames.readBody(frame)));
-        } else if (type != FrameType.KEEP_ALIVE) {
+        } else if (type == FrameType.TOKEN_LIST) {
+            tokenExchange.receiveList(frame);
+        } else if (type != FrameType.KEEP_ALIVE && !tokenExchange.isOutdatedRequest(type, frame)) {
             dispatchFrame(type, frame);
         }
     }

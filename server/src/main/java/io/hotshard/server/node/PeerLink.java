@@ -7,12 +7,14 @@ import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ final class PeerLink {
     private final PeerDialer dialer;
     private final FrameDispatcher dispatcher;
     private final PeerSendLimit.Account account;
+    private final TokenAuthority tokens;
     private final InjectedFaults faults;
     private final long idleCheckIntervalMs;
     private final Logger logger;
@@ -67,6 +70,7 @@ final class PeerLink {
             PeerDialer dialer,
             FrameDispatcher dispatcher,
             PeerSendLimit sendLimit,
+            TokenAuthority tokens,
             InjectedFaults faults,
             long idleCheckIntervalMs,
             Logger logger) {
@@ -79,6 +83,7 @@ final class PeerLink {
         this.dialer = dialer;
         this.dispatcher = dispatcher;
         this.account = sendLimit.openAccount();
+        this.tokens = tokens;
         this.faults = faults;
     }
 
@@ -128,13 +133,18 @@ final class PeerLink {
     }
 
     void checkConnections() {
-        checkConnection(dialed);
-        checkConnection(accepted);
+        visitHandler(dialed, PeerHandler::checkConnection);
+        visitHandler(accepted, PeerHandler::checkConnection);
     }
 
-    private static void checkConnection(@Nullable Connection connection) {
+    void announceTokenList() {
+        visitHandler(dialed, PeerHandler::announceTokenList);
+        visitHandler(accepted, PeerHandler::announceTokenList);
+    }
+
+    private static void visitHandler(@Nullable Connection connection, Consumer<PeerHandler> action) {
         if (connection != null && connection.getChannel().pipeline().last() instanceof PeerHandler handler) {
-            handler.checkConnection();
+            action.accept(handler);
         }
     }
 
@@ -187,10 +197,10 @@ final class PeerLink {
         switchToProcess(answer.processId());
         dialing = false;
         dialed = connection;
-        startUsing(connection);
+        startUsing(connection, answer.versions());
     }
 
-    void addAcceptedConnection(Connection connection, long processId) {
+    void addAcceptedConnection(Connection connection, long processId, ClusterVersions peerVersions) {
         switchToProcess(processId);
         if (accepted != null) {
             // The peer dials only when it has no connection, so the old one is half-open.
@@ -198,7 +208,7 @@ final class PeerLink {
             dispatcher.handlePeerDisconnect(peerNodeId);
         }
         accepted = connection;
-        startUsing(connection);
+        startUsing(connection, peerVersions);
     }
 
     void removeConnection(Connection connection, String reason) {
@@ -241,11 +251,12 @@ final class PeerLink {
         peerProcessId = processId;
     }
 
-    private void startUsing(Connection connection) {
+    private void startUsing(Connection connection, ClusterVersions peerVersions) {
+        TokenListExchange tokenExchange = new TokenListExchange(tokens, peerVersions, connection::sendFrame);
         connection
                 .getChannel()
                 .pipeline()
-                .replace(FrameHandler.class, null, new PeerHandler(connection, this, dispatcher));
+                .replace(FrameHandler.class, null, new PeerHandler(connection, this, dispatcher, tokenExchange));
         connection
                 .getChannel()
                 .pipeline()
@@ -256,6 +267,7 @@ final class PeerLink {
             logger.info("Connected to nodeId={}", peerNodeId);
             loggedFailure = "";
         }
+        tokenExchange.announceList();
         pendingFrames.forEach(parts -> connection.writePeerFrame(parts, account));
         clearPendingFrames();
         dispatcher.handlePeerConnect(peerNodeId);
@@ -298,7 +310,7 @@ final class PeerLink {
         }
     }
 
-    private void clearPendingFrames() {
+    void clearPendingFrames() {
         pendingFrames.clear();
         account.addBytes(-pendingBytes.getAndSet(0));
     }

@@ -17,6 +17,7 @@ import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.transport.KeepAliveMonitor;
@@ -46,7 +47,8 @@ import org.slf4j.LoggerFactory;
 /** The links from this node to all others. Thread-safe. */
 final class PeerLinks implements NodeTransport {
     /** The parts that the node's runtime creates after these links. */
-    private record Attachment(FrameDispatcher dispatcher, PeerSendLimit sendLimit, long maxHandedOffBytes) {}
+    private record Attachment(
+            FrameDispatcher dispatcher, PeerSendLimit sendLimit, long maxHandedOffBytes, TokenAuthority tokens) {}
 
     private final AtomicLong handedOffBytes = new AtomicLong();
     private final int nodeId;
@@ -83,11 +85,12 @@ final class PeerLinks implements NodeTransport {
     }
 
     /** Must precede all frames and connections. */
-    void attachDispatcher(FrameDispatcher dispatcher, MemoryBudget budget) {
+    void attachDispatcher(FrameDispatcher dispatcher, MemoryBudget budget, TokenAuthority tokens) {
         attachment = new Attachment(
                 dispatcher,
                 new PeerSendLimit(() -> budget.getLimitBytes(SocketPool.PEER_SENDS)),
-                budget.getLimitBytes(HeapPool.OUTGOING_PEER_FRAMES));
+                budget.getLimitBytes(HeapPool.OUTGOING_PEER_FRAMES),
+                tokens);
         loop.execute(this::checkConnections);
     }
 
@@ -159,6 +162,16 @@ final class PeerLinks implements NodeTransport {
         Frames.writeHeader(frame, FrameType.CLUSTER_VERSION, Frames.NO_SHARD);
         versions.encode(frame);
         createdLinks.forEach(link -> link.announceVersion(frame.toByteArray()));
+    }
+
+    /** See {@link TokenListExchange#announceList}. Peer loop only. */
+    void announceTokenList() {
+        createdLinks.forEach(PeerLink::announceTokenList);
+    }
+
+    /** Drops the frames that wait for a connection, as a failed dial does. Peer loop only. */
+    void dropPendingFrames() {
+        createdLinks.forEach(PeerLink::clearPendingFrames);
     }
 
     /** Fails this process if another one answers at its address. A node need not be able to reach its own address. */
@@ -272,6 +285,7 @@ final class PeerLinks implements NodeTransport {
                     dialer,
                     getAttachment().dispatcher(),
                     getAttachment().sendLimit(),
+                    getAttachment().tokens(),
                     faults,
                     PeerLink.IDLE_CHECK_INTERVAL_MS,
                     logger);
@@ -318,7 +332,7 @@ final class PeerLinks implements NodeTransport {
     private void attachConnection(Hello hello, Connection connection) {
         if (connection.getChannel().isActive()) {
             connection.sendFrame(process.createHello(hello.nodeId(), false).encodeFrame());
-            getLink(hello.nodeId()).addAcceptedConnection(connection, hello.processId());
+            getLink(hello.nodeId()).addAcceptedConnection(connection, hello.processId(), hello.versions());
         }
     }
 }

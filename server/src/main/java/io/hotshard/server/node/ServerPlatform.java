@@ -98,7 +98,7 @@ final class ServerPlatform implements NodePlatform {
         runtime = new NodeRuntime(createOptions(config), catalog, this, peers);
         tokens = new TokenAuthority(config.credentials(), data.hasJoinedEmpty());
         tokens.applyState(runtime.getState());
-        peers.attachDispatcher(runtime.getDispatcher(), runtime.getMemoryBudget());
+        peers.attachDispatcher(runtime.getDispatcher(), runtime.getMemoryBudget(), tokens);
         directoryPublisher = new DirectoryPublisher(
                 runtime.getDispatcher(), runtime.getState().getDirectory());
         speedMeter = new CpuSpeedMeter(name + "-cpu", loops.getLoops());

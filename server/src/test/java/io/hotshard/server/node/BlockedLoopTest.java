@@ -14,6 +14,7 @@ import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeAddress;
@@ -53,7 +54,7 @@ final class BlockedLoopTest {
 
     @BeforeEach
     void blockLoop() {
-        peers.attachDispatcher(dispatcher, budget);
+        peers.attachDispatcher(dispatcher, budget, new TokenAuthority("application", "admin"));
         loops.getPeerLoop().execute(testEnd::join);
     }
 

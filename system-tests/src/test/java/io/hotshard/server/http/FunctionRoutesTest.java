@@ -77,7 +77,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         Catalog catalog = new Catalog(this);
         new FunctionRoutes(
                         () -> new FrontEndSchemas(catalog),
-                        _ -> this,
+                        (_, _) -> this,
                         new UUID(0, 1),
                         () -> 137_000,
                         new HttpCallMonitor())

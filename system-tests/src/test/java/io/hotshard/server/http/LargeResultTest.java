@@ -65,7 +65,7 @@ final class LargeResultTest implements Application {
         };
         FrontEndSchemas catalogs = new FrontEndSchemas(new Catalog(this));
         HttpRouter router = new HttpPeer().router;
-        new FunctionRoutes(() -> catalogs, _ -> caller, new UUID(0, 1), loadSupplier, new HttpCallMonitor())
+        new FunctionRoutes(() -> catalogs, (_, _) -> caller, new UUID(0, 1), loadSupplier, new HttpCallMonitor())
                 .addTo(router);
         for (int index = 0; index < CONNECTION_COUNT; index++) {
             new HttpPeer(router)

@@ -8,8 +8,10 @@ import io.hotshard.cluster.node.FrameDispatcher;
 import io.hotshard.cluster.node.FrameRouter;
 import io.hotshard.cluster.node.NodeTransport;
 import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
 import io.hotshard.transport.relay.RelayHost;
@@ -51,6 +53,7 @@ final class IdlePeerConnectionTest {
                     dialer,
                     createInactiveDispatcher(),
                     new PeerSendLimit(() -> PeerSendLimitTest.MAX_TOTAL_BYTES),
+                    new TokenAuthority("application", "admin"),
                     new InjectedFaults(),
                     CHECK_INTERVAL_MS,
                     NOPLogger.NOP_LOGGER);
@@ -58,7 +61,7 @@ final class IdlePeerConnectionTest {
 
             BlockingQueue<Future<Boolean>> checks = new LinkedBlockingQueue<>();
             loop.execute(() -> {
-                link.addAcceptedConnection(connection, 1);
+                link.addAcceptedConnection(connection, 1, ClusterVersions.SUPPORTED);
                 checks.add(
                         loop.getEventLoop().schedule(connection::isClosing, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS));
                 link.configureLink(config.getAddress().createRecord(1, false, false), eager);

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.node.FrameDispatcher;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
 import java.net.InetAddress;
@@ -46,12 +48,13 @@ final class UnsentPeerFramesTest {
                         dialer,
                         dispatcher,
                         sendLimit,
+                        new TokenAuthority("application", "admin"),
                         new InjectedFaults(),
                         PeerLink.IDLE_CHECK_INTERVAL_MS,
                         NOPLogger.NOP_LOGGER);
                 Connection connection = IdlePeerConnectionTest.createConnection(loop);
                 connection.getChannel().connect(peers.getLocalSocketAddress()).sync();
-                loop.execute(() -> link.addAcceptedConnection(connection, 1));
+                loop.execute(() -> link.addAcceptedConnection(connection, 1, ClusterVersions.SUPPORTED));
                 links.add(link);
                 connections.add(connection);
             }

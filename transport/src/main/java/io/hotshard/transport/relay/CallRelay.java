@@ -100,6 +100,12 @@ final class CallRelay {
         }
     }
 
+    /** Answers all calls with an error that their clients retry. */
+    void closeSessions(long nowNs) {
+        relaysByKey.values().forEach(relay -> relay.closeSession(nowNs));
+        relaysByKey.clear();
+    }
+
     void handleDisconnect(int peerNodeId, long nowNs) {
         relaysByKey.values().forEach(relay -> relay.handleDisconnect(peerNodeId, nowNs));
     }

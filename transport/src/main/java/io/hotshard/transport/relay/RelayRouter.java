@@ -144,6 +144,20 @@ public final class RelayRouter {
                 || (context.isSaturated() && context.directory.canRelay(context.nodeId));
     }
 
+    /**
+     * Refuses the calls that this node relays, so that only clients that are still connected send them again. onClosed runs
+     * on the peer driver's thread, after the last frame of the old sessions and before the first of a new one.
+     */
+    public void closeSessions(Runnable onClosed) {
+        callDriver.deliverInput(() -> {
+            calls.closeSessions(clock.getMonotonicNs());
+            linkDriver.deliverInput(() -> {
+                links.getUplinks().dropCallFrames();
+                onClosed.run();
+            });
+        });
+    }
+
     public void handlePeerConnect(int peerNodeId) {
         linkDriver.deliverInput(() -> paths.handleConnect(peerNodeId));
     }

@@ -107,6 +107,10 @@ final class Uplinks {
         limitWait(uplink, nowNs + MAX_GATHER_NS);
     }
 
+    void dropCallFrames() {
+        waitingUplinks.forEach(uplink -> uplink.callFrames.clear());
+    }
+
     /** Returns when the next frames are due, or Long.MAX_VALUE. */
     long sendDueFrames(long nowNs) {
         long nextSendNs = Long.MAX_VALUE;
