@@ -54,6 +54,7 @@ final class HealthRoutes {
     private final AdminClient admin;
     private final Supplier<CompletableFuture<Verdict>> ownVerdict;
     private final SharedResult<Verdict> verdict;
+    private final SharedResult<NodeStatus> sharedStatus;
     private final RejoinMonitor rejoinMonitor;
     /** The directory's voter that last gave a verdict, so that only one probe waits for those before it. */
     private volatile int surveyorIndex;
@@ -63,6 +64,8 @@ final class HealthRoutes {
         this.node = node;
         this.admin = admin;
         this.ownVerdict = ownVerdict;
+        this.sharedStatus =
+                SharedResult.shareWhileRunning(() -> node.collectStatus().join());
         this.rejoinMonitor = new RejoinMonitor(node.getNodeId(), System::nanoTime);
         this.verdict = new SharedResult<>(this::fetchVerdict, () -> VERDICT_LIFETIME_MS, System::nanoTime);
     }
@@ -83,7 +86,7 @@ final class HealthRoutes {
         // HAProxy's health check uses OPTIONS by default.
         for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.OPTIONS)) {
             router.addRoute(
-                    method, path, Access.PUBLIC, _ -> node.collectStatus().thenCompose(probe));
+                    method, path, Access.PUBLIC, _ -> sharedStatus.getResult().thenCompose(probe));
         }
     }
 

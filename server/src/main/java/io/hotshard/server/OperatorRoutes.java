@@ -11,6 +11,7 @@ import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.SharedResult;
 import io.hotshard.server.http.Access;
 import io.hotshard.server.http.ApiRequest;
 import io.hotshard.server.http.ApiResponse;
@@ -45,19 +46,15 @@ public final class OperatorRoutes {
     }
 
     public void addTo(HttpRouter router) {
-        // Formatting takes too long for an event loop.
+        // Formatting takes too long for an event loop, and for a repetition with each request.
+        SharedResult<ApiResponse> metrics = SharedResult.shareWhileRunning(this::formatMetrics);
+        SharedResult<ApiResponse> compressedMetrics =
+                SharedResult.shareWhileRunning(() -> metrics.getResult().join().compressBody());
         router.addRoute(
                 HttpMethod.GET,
                 "/metrics",
                 Access.PUBLIC,
-                request -> node.collectStatus()
-                        .thenApplyAsync(status -> Metrics.createResponse(
-                                        status,
-                                        node.getClusterState(),
-                                        node.getCatalog(),
-                                        node.getDroppedFrames(),
-                                        certificateExpiry)
-                                .compressIfAccepted(request.headers())));
+                request -> (ApiResponse.acceptsGzip(request.headers()) ? compressedMetrics : metrics).getResult());
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,
@@ -74,6 +71,16 @@ public final class OperatorRoutes {
         router.addRoute(HttpMethod.POST, AdminPaths.RESET_EXPIRY_FLOOR, Access.ADMIN, this::resetExpiryFloor);
         router.addRoute(HttpMethod.POST, AdminPaths.WAIVE_VOTERS, Access.ADMIN, this::waiveVoters);
         router.addRoute(HttpMethod.POST, AdminPaths.WAIVE_WITNESSES, Access.ADMIN, this::waiveWitnesses);
+    }
+
+    private ApiResponse formatMetrics() {
+        return Metrics.createResponse(
+                        node.collectStatus().join(),
+                        node.getClusterState(),
+                        node.getCatalog(),
+                        node.getDroppedFrames(),
+                        certificateExpiry)
+                .withHeader("vary", "accept-encoding");
     }
 
     private CompletionStage<ApiResponse> getClusterState() {

@@ -43,11 +43,12 @@ public final class TokenAuthority {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TokenAuthority.class);
     private static final long WAIT_TIMEOUT_MS = 2_000;
+    private static final int MAX_WAITER_COUNT = 64;
     private static final AttributeKey<Credential> CREDENTIAL = AttributeKey.valueOf(TokenAuthority.class, "credential");
 
     private final Map<String, String> hashesByPlaceholder;
     private final Map<String, Token> nodeTokensByHash;
-    private final CompletableFuture<Boolean> knownTokens = new CompletableFuture<>();
+    private final Set<CompletableFuture<Boolean>> waiters = ConcurrentHashMap.newKeySet();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
 
     /** Replaced on each change, and never modified. A lookup's time depends only on the hash, which reveals no secret. */
@@ -105,9 +106,19 @@ public final class TokenAuthority {
         return tokens != null;
     }
 
-    /** Completes once a node that has joined empty knows the tokens, or else after a timeout with false. */
+    /** Completes once a node that has joined empty knows the tokens, or else after a timeout with false. Few can wait. */
     public CompletableFuture<Boolean> awaitTokens() {
-        return knownTokens.copy().completeOnTimeout(false, WAIT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+        waiters.add(waiter);
+        if (knowsTokens() || waiters.size() > MAX_WAITER_COUNT) {
+            waiter.complete(knowsTokens());
+        }
+        return waiter.completeOnTimeout(false, WAIT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> waiters.remove(waiter));
+    }
+
+    public boolean isValidSecret(String secret) {
+        return tokensByHash.containsKey(Token.hashSecret(secret));
     }
 
     boolean hasInitialTokens() {
@@ -257,7 +268,7 @@ public final class TokenAuthority {
         tokensByHash = byHash;
         tokens = newTokens;
         if (newTokens != null) {
-            knownTokens.complete(true);
+            waiters.forEach(waiter -> waiter.complete(true));
         }
     }
 }

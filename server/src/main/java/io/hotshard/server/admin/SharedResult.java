@@ -21,6 +21,11 @@ public final class SharedResult<T> {
         this.nanoClock = nanoClock;
     }
 
+    /** Creates a result that only the callers during one run of task share. */
+    public static <T> SharedResult<T> shareWhileRunning(Supplier<T> task) {
+        return new SharedResult<>(task, () -> 0, System::nanoTime);
+    }
+
     /** Does not block. */
     public synchronized CompletableFuture<T> getResult() {
         long nowNs = nanoClock.getAsLong();

@@ -83,21 +83,21 @@ public record ApiResponse(
         }
     }
 
-    /** Compresses the body with gzip if requestHeaders accept that. It takes too long for an event loop. */
-    public ApiResponse compressIfAccepted(HttpHeaders requestHeaders) {
-        ApiResponse varying = withHeader("vary", "accept-encoding");
-        if (!ACCEPTS_GZIP
+    public static boolean acceptsGzip(HttpHeaders requestHeaders) {
+        return ACCEPTS_GZIP
                 .matcher(String.join(",", requestHeaders.getAll(HttpHeaderNames.ACCEPT_ENCODING)))
-                .find()) {
-            return varying;
-        }
+                .find();
+    }
+
+    /** Takes too long for an event loop. */
+    public ApiResponse compressBody() {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
             output.write(body);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new ApiResponse(status, contentType, compressed.toByteArray(), varying.headers)
+        return new ApiResponse(status, contentType, compressed.toByteArray(), headers)
                 .withHeader("content-encoding", "gzip");
     }
 

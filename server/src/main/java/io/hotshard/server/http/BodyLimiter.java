@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class BodyLimiter extends ChannelDuplexHandler {
     static final int MAX_SMALL_BODY_BYTES = 8 * 1024;
     static final int MAX_LARGE_BODY_COUNT = MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT;
+    /** The other permits remain for calls. */
+    static final int MAX_LARGE_OPERATOR_BODY_COUNT = MAX_LARGE_BODY_COUNT * 3 / 4;
 
     private final HttpRouter router;
     private @Nullable String authorization;
+    private String uri = "";
     private long bodyBytes;
     private int unansweredRequestCount;
     private boolean holdsPermit;
+    private boolean holdsOperatorPermit;
 
     BodyLimiter(HttpRouter router) {
         this.router = router;
@@ -38,6 +43,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpRequest request) {
             authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+            uri = request.uri();
             bodyBytes = 0;
             unansweredRequestCount++;
         }
@@ -70,20 +76,34 @@ final class BodyLimiter extends ChannelDuplexHandler {
     private void admitLargeBody(HttpContent content) {
         try {
             router.requireAnyToken(authorization);
-            holdsPermit = holdsPermit || router.getLargeBodyPermits().tryAcquire();
+            if (!holdsOperatorPermit && !RequestClass.isCallUri(uri)) {
+                acquirePermit(router.getOperatorBodyPermits(), MAX_LARGE_OPERATOR_BODY_COUNT);
+                holdsOperatorPermit = true;
+            }
             if (!holdsPermit) {
-                throw new HotshardException(
-                        ErrorCode.OVERLOADED,
-                        Outcome.NOT_APPLIED,
-                        "the node is handling " + MAX_LARGE_BODY_COUNT + " other request bodies of more than "
-                                + MAX_SMALL_BODY_BYTES + " bytes");
+                acquirePermit(router.getLargeBodyPermits(), MAX_LARGE_BODY_COUNT);
+                holdsPermit = true;
             }
         } catch (HotshardException refusal) {
             content.setDecoderResult(DecoderResult.failure(refusal));
         }
     }
 
+    private static void acquirePermit(Semaphore permits, int maxCount) {
+        if (!permits.tryAcquire()) {
+            throw new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.NOT_APPLIED,
+                    "the node is handling " + maxCount + " other request bodies of more than " + MAX_SMALL_BODY_BYTES
+                            + " bytes");
+        }
+    }
+
     private void releasePermit() {
+        if (holdsOperatorPermit) {
+            holdsOperatorPermit = false;
+            router.getOperatorBodyPermits().release();
+        }
         if (holdsPermit) {
             holdsPermit = false;
             router.getLargeBodyPermits().release();

@@ -41,15 +41,25 @@ public final class HttpAdmission {
         connections.addPendingChannel(channel);
     }
 
+    void markAuthenticated(Channel channel) {
+        connections.markAuthenticated(channel);
+    }
+
     /**
      * Returns the request's refusal, or null. Either way, {@link #finishRequest} must follow its response. A connection
-     * becomes a client's with its first function call, so a node at its limit still answers operators.
+     * becomes a client's with its first function call that has a token, so a node at its limit still answers operators.
      */
     @Nullable
-    HotshardException startRequest(Channel channel, boolean isCall) {
+    HotshardException startRequest(Channel channel, RequestClass requestClass) {
         // The count precedes the check, so a stopping node either sees the request or refuses it.
         activeRequestCount.incrementAndGet();
-        if (!isCall) {
+        if (requestClass == RequestClass.OPERATOR && !memory.canStartOperatorRequest()) {
+            return new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.NOT_APPLIED,
+                    "the node's memory for administrative requests in progress is full");
+        }
+        if (requestClass != RequestClass.CALL) {
             return null;
         }
         if (stopped) {

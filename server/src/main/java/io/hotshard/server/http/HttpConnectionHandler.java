@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -26,6 +27,8 @@ import io.netty.util.concurrent.Future;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -60,7 +63,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private final HttpRouter router;
     private final HttpAdmission admission;
     private final HttpMemory memory;
-    private final UnsentByteLimit.Account responseAccount;
+    private final GatedRequestDecoder decoder;
+    private final Map<RequestClass, UnsentByteLimit.Account> responseAccountsByClass =
+            new EnumMap<>(RequestClass.class);
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
     private State state = State.IDLE;
     private long idleTimeoutNs = HttpPipeline.FIRST_REQUEST_TIMEOUT.toNanos();
@@ -68,17 +73,42 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     /** Whether a byte has arrived since the connection last became idle. */
     private boolean receivingRequest;
 
+    private boolean hasPresentedToken;
     private boolean inputEnded;
     /** A watch has no end, so a peer that has gone must not keep it. */
     private boolean isWatching;
 
     private @Nullable Future<?> idleTimer;
 
-    HttpConnectionHandler(HttpRouter router, HttpAdmission admission, Channel channel) {
+    HttpConnectionHandler(HttpRouter router, HttpAdmission admission) {
         this.router = router;
         this.admission = admission;
         this.memory = admission.getMemory();
-        this.responseAccount = memory.openResponseAccount(channel);
+        this.decoder = new GatedRequestDecoder(this, memory);
+    }
+
+    GatedRequestDecoder getDecoder() {
+        return decoder;
+    }
+
+    boolean hasWaitingMessage() {
+        return !waitingMessages.isEmpty();
+    }
+
+    boolean isClosing() {
+        return state == State.CLOSING;
+    }
+
+    boolean hasPresentedToken() {
+        return hasPresentedToken;
+    }
+
+    /** Selects the limits of the connection. The router authorizes each request itself. */
+    void detectToken(Channel channel, HttpRequest request) {
+        if (!hasPresentedToken && router.hasValidToken(request)) {
+            hasPresentedToken = true;
+            admission.markAuthenticated(channel);
+        }
     }
 
     @Override
@@ -161,12 +191,16 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     private void serveRequest(ChannelHandlerContext context, FullHttpRequest request) {
-        boolean isCall = HttpRouter.matchesPath(
-                request.uri(), path -> path.startsWith(FunctionRoutes.BATCH_PATH) || path.startsWith(WatchRoute.PATH));
-        Throwable refusal = admission.startRequest(context.channel(), isCall);
+        RequestClass requestClass = classifyRequest(context.channel(), request);
+        UnsentByteLimit.Account responseAccount = responseAccountsByClass.computeIfAbsent(
+                requestClass, _ -> memory.openResponseAccount(context.channel(), requestClass));
+        // The result of an administrative action must not be lost.
+        boolean canDropResult =
+                requestClass != RequestClass.OPERATOR || request.method().equals(HttpMethod.GET);
+        Throwable refusal = admission.startRequest(context.channel(), requestClass);
         // Calls hold their arguments until they end, also after the connection has closed.
         int requestBytes = REQUEST_OVERHEAD_BYTES + request.content().readableBytes();
-        memory.addRequestBytes(requestBytes);
+        memory.addRequestBytes(requestClass, requestBytes);
         Throwable failure = refusal != null ? refusal : request.decoderResult().cause();
         boolean keepAlive = failure == null && HttpUtil.isKeepAlive(request);
         boolean omitBody = request.method().equals(HttpMethod.HEAD);
@@ -177,11 +211,12 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 : CompletableFuture.completedFuture(ErrorResponses.createDecoderRefusal(failure));
         source.thenAcceptAsync(
                         response -> {
-                            releaseAfterParts(response, requestBytes);
+                            releaseAfterParts(response, requestClass, requestBytes);
                             boolean dropped =
-                                    isCall && !HttpMemory.canHoldResult(response.body().length, responseAccount);
+                                    canDropResult && !HttpMemory.canHoldResult(response.body().length, responseAccount);
                             writeResponse(
                                     context,
+                                    responseAccount,
                                     dropped
                                             ? HttpMemory.createDroppedResultResponse()
                                             : response.resolveOutcome(excludesOtherEffects),
@@ -199,13 +234,21 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 });
     }
 
+    private RequestClass classifyRequest(Channel channel, HttpRequest request) {
+        detectToken(channel, request);
+        if (!hasPresentedToken) {
+            return RequestClass.ANONYMOUS;
+        }
+        return RequestClass.isCallUri(request.uri()) ? RequestClass.CALL : RequestClass.OPERATOR;
+    }
+
     /** CompletableFuture.allOf would keep completed parts reachable. */
-    private void releaseAfterParts(ApiResponse response, int requestBytes) {
+    private void releaseAfterParts(ApiResponse response, RequestClass requestClass, int requestBytes) {
         AtomicInteger remainingCount =
                 new AtomicInteger(response.streamedParts().size() + 1);
         Runnable countDown = () -> {
             if (remainingCount.decrementAndGet() == 0) {
-                memory.addRequestBytes(-requestBytes);
+                memory.addRequestBytes(requestClass, -requestBytes);
             }
         };
         response.streamedParts().forEach(part -> part.thenRun(countDown));
@@ -214,6 +257,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private void writeResponse(
             ChannelHandlerContext context,
+            UnsentByteLimit.Account responseAccount,
             ApiResponse source,
             HttpVersion requestVersion,
             boolean keepAliveRequested,
@@ -282,7 +326,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         receivingRequest = false;
         if (!waitingMessages.isEmpty()) {
             serveMessage(context, waitingMessages.remove());
-        } else if (inputEnded) {
+        }
+        decoder.resumeDecoding();
+        if (inputEnded && state == State.IDLE) {
             context.close();
         }
         // Netty's epoll transport fails a channel that resumes reading after the end of its input.
@@ -305,7 +351,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         if (context.channel() instanceof DuplexChannel socket) {
             notification.addListener(_ -> socket.shutdownOutput());
         }
-        context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        Future<?> lingerTimer = context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        context.channel().closeFuture().addListener(_ -> lingerTimer.cancel(false));
     }
 
     private void discardInput() {

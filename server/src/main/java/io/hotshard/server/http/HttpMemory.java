@@ -10,16 +10,35 @@ import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.channel.Channel;
+import java.util.function.LongSupplier;
 
-/** Charges the requests in progress and the unsent responses of one HTTP port to the node's budget. Thread-safe. */
+/** Bounds the input, the requests in progress and the unsent responses of one HTTP port, by {@link RequestClass}. Thread-safe. */
 final class HttpMemory {
+    /** Bounds the work that abandoned requests leave behind. */
+    private static final int MAX_OPERATOR_REQUEST_COUNT = 4096;
+
+    // The other classes get these fractions of the calls' memory for sockets.
+    private static final int OPERATOR_DIVISOR = 4;
+    private static final int ANONYMOUS_DIVISOR = 8;
+
     private final HeapAccount requests;
     private final UnsentByteLimit responses;
+    private final UnsentByteLimit operatorResponses;
+    private final UnsentByteLimit anonymousResponses;
+    private final InputLimit authenticatedInput;
+    private final InputLimit anonymousInput;
     private final long maxRequestBytes;
+    private long operatorRequestBytes;
+    private int operatorRequestCount;
 
     HttpMemory(MemoryBudget budget) {
         this.requests = budget.getHeap().openAccount(HeapPool.HTTP_REQUESTS);
-        this.responses = new UnsentByteLimit(() -> budget.getLimitBytes(SocketPool.HTTP_RESPONSES));
+        LongSupplier socketBytes = () -> budget.getLimitBytes(SocketPool.HTTP_RESPONSES);
+        this.responses = new UnsentByteLimit(socketBytes);
+        this.operatorResponses = new UnsentByteLimit(() -> socketBytes.getAsLong() / OPERATOR_DIVISOR);
+        this.anonymousResponses = new UnsentByteLimit(() -> socketBytes.getAsLong() / ANONYMOUS_DIVISOR);
+        this.authenticatedInput = new InputLimit(() -> socketBytes.getAsLong() / OPERATOR_DIVISOR);
+        this.anonymousInput = new InputLimit(() -> socketBytes.getAsLong() / ANONYMOUS_DIVISOR);
         this.maxRequestBytes = budget.getLimitBytes(HeapPool.HTTP_REQUESTS);
     }
 
@@ -35,15 +54,35 @@ final class HttpMemory {
         return requests.getUsedBytes() < maxRequestBytes && !responses.isExceeded();
     }
 
+    synchronized boolean canStartOperatorRequest() {
+        return operatorRequestBytes < maxRequestBytes && operatorRequestCount < MAX_OPERATOR_REQUEST_COUNT;
+    }
+
+    InputLimit getInputLimit(boolean hasPresentedToken) {
+        return hasPresentedToken ? authenticatedInput : anonymousInput;
+    }
+
     static boolean canHoldResult(int resultBytes, UnsentByteLimit.Account connection) {
         return resultBytes <= ReplyFrame.MAX_SMALL_REPLY_BYTES || connection.canHoldLargeResult();
     }
 
-    UnsentByteLimit.Account openResponseAccount(Channel channel) {
-        return responses.openAccount(channel);
+    UnsentByteLimit.Account openResponseAccount(Channel channel, RequestClass requestClass) {
+        return switch (requestClass) {
+            case CALL -> responses.openAccount(channel);
+            case OPERATOR -> operatorResponses.openAccount(channel);
+            case ANONYMOUS -> anonymousResponses.openAccount(channel);
+        };
     }
 
-    synchronized void addRequestBytes(long deltaBytes) {
-        requests.addBytes(deltaBytes);
+    /** Charges one request, or releases it. A public route retains nothing of a request, and {@link HttpRouter} limits their number. */
+    synchronized void addRequestBytes(RequestClass requestClass, long deltaBytes) {
+        switch (requestClass) {
+            case CALL -> requests.addBytes(deltaBytes);
+            case OPERATOR -> {
+                operatorRequestBytes += deltaBytes;
+                operatorRequestCount += Long.signum(deltaBytes);
+            }
+            case ANONYMOUS -> {}
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.hotshard.server.http;
 import io.hotshard.api.Limits;
 import io.hotshard.server.admin.AdminPaths;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.time.Duration;
 
@@ -23,13 +22,13 @@ public final class HttpPipeline {
     /** Appends the HTTP handlers to the pipeline of a new connection. */
     public static void installHandlers(ChannelPipeline pipeline, HttpRouter router, HttpAdmission admission) {
         admission.addChannel(pipeline.channel());
-        HttpConnectionHandler handler = new HttpConnectionHandler(router, admission, pipeline.channel());
+        HttpConnectionHandler handler = new HttpConnectionHandler(router, admission);
         pipeline.addFirst(new HalfCloseFlusher());
         // HttpServerCodec would fail a connection with a long pipeline, where backpressure is enough.
         pipeline.addLast(
                 new HttpConnectionHandler.ReadGate(),
                 handler.new RequestStartDetector(),
-                new HttpRequestDecoder(),
+                handler.getDecoder(),
                 new HttpResponseEncoder(),
                 new RequestValidator(),
                 new BodyLimiter(router),

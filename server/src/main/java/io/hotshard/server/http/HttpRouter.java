@@ -18,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -25,6 +26,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -39,6 +41,9 @@ public final class HttpRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpRouter.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final Token ANONYMOUS = Token.createUnlisted("(anonymous)", Scope.MONITOR);
+
+    /** Of one path, for the requests without a token. Those of closed connections count until their handlers end. */
+    static final int MAX_PUBLIC_REQUEST_COUNT = 2048;
 
     /** Runs on an event loop, so it must not block. A {@link HotshardException} becomes the matching error response. */
     @FunctionalInterface
@@ -57,6 +62,8 @@ public final class HttpRouter {
     private final TokenAuthority tokens;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
+    private final Semaphore operatorBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_OPERATOR_BODY_COUNT);
+    private final Map<String, Semaphore> publicPermitsByPath = new ConcurrentHashMap<>();
 
     public HttpRouter(NodeIdentity identity, TokenAuthority tokens) {
         this.identity = identity;
@@ -70,10 +77,23 @@ public final class HttpRouter {
 
     /** Adds a route. A path that ends in a slash, other than the root, matches every path that starts with it. */
     public void addRoute(HttpMethod method, String path, Access access, Handler handler) {
-        routes.add(new Route(method, path, access, handler));
+        Handler limitedHandler =
+                access == Access.PUBLIC ? request -> servePublicRequest(path, handler, request) : handler;
+        routes.add(new Route(method, path, access, limitedHandler));
         if (method.equals(HttpMethod.GET)) {
-            routes.add(new Route(HttpMethod.HEAD, path, access, handler));
+            routes.add(new Route(HttpMethod.HEAD, path, access, limitedHandler));
         }
+    }
+
+    private CompletionStage<ApiResponse> servePublicRequest(String path, Handler handler, ApiRequest request) {
+        Semaphore permits = publicPermitsByPath.computeIfAbsent(path, _ -> new Semaphore(MAX_PUBLIC_REQUEST_COUNT));
+        if (!permits.tryAcquire()) {
+            throw new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.NOT_APPLIED,
+                    "the node is handling " + MAX_PUBLIC_REQUEST_COUNT + " other requests for " + path);
+        }
+        return completedFuture(request).thenCompose(handler::handleRequest).whenComplete((_, _) -> permits.release());
     }
 
     /** Returns the token that each route requires, by its method and path, as in "GET /metrics". */
@@ -217,13 +237,28 @@ public final class HttpRouter {
         return largeBodyPermits;
     }
 
+    Semaphore getOperatorBodyPermits() {
+        return operatorBodyPermits;
+    }
+
+    boolean hasValidToken(HttpRequest request) {
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        return authorization != null
+                && hasBearerPrefix(authorization)
+                && tokens.isValidSecret(parseSecret(authorization));
+    }
+
+    private static boolean hasBearerPrefix(String authorization) {
+        return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    }
+
     /** Leaves the channel's secret unchanged, since a stream of an earlier request can still be using it. */
     void requireAnyToken(@Nullable String authorization) {
         tokens.authenticateSecret(parseSecret(authorization));
     }
 
     private static String parseSecret(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+        if (authorization == null || !hasBearerPrefix(authorization)) {
             throw new HotshardException(
                     ErrorCode.UNAUTHENTICATED,
                     Outcome.NOT_APPLIED,

@@ -23,6 +23,9 @@ public final class ConnectionLimit {
     /** Oldest first. */
     private final SequencedSet<Channel> pendingChannels = new LinkedHashSet<>();
 
+    /** The pending channels that have presented a token, which are not in pendingChannels. Oldest first. */
+    private final SequencedSet<Channel> authenticatedChannels = new LinkedHashSet<>();
+
     private int clientCount;
 
     /** Lowers configuredLimit as far as the process's limit of file descriptors requires. */
@@ -39,13 +42,23 @@ public final class ConnectionLimit {
     public synchronized void addPendingChannel(Channel channel) {
         pendingChannels.add(channel);
         channel.closeFuture().addListener(_ -> removePendingChannel(channel));
-        if (pendingChannels.size() > maxPendingCount) {
-            pendingChannels.removeFirst().close();
+        if (pendingChannels.size() + authenticatedChannels.size() > maxPendingCount) {
+            (authenticatedChannels.size() > maxPendingCount / 2 ? authenticatedChannels : pendingChannels)
+                    .removeFirst()
+                    .close();
+        }
+    }
+
+    /** Protects a pending channel, such as that of a change feed, from displacement by channels without a token. */
+    public synchronized void markAuthenticated(Channel channel) {
+        if (pendingChannels.remove(channel)) {
+            authenticatedChannels.add(channel);
         }
     }
 
     public synchronized void removePendingChannel(Channel channel) {
         pendingChannels.remove(channel);
+        authenticatedChannels.remove(channel);
     }
 
     /** Counts channel as a client's until it closes, or returns false if the limit is reached. */
@@ -54,7 +67,7 @@ public final class ConnectionLimit {
             return false;
         }
         clientCount++;
-        pendingChannels.remove(channel);
+        removePendingChannel(channel);
         channel.closeFuture().addListener(_ -> removeClient());
         return true;
     }

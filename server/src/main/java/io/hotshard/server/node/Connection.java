@@ -17,6 +17,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -156,7 +157,9 @@ final class Connection implements ClientConnection {
             Frames.writeHeader(frame, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
             new CallError(code, Outcome.NOT_APPLIED, message).encode(frame);
             channel.writeAndFlush(frame.toByteArray()).addListener(_ -> channel.shutdownOutput());
-            channel.eventLoop().schedule(this::closeNow, LINGER_MS, TimeUnit.MILLISECONDS);
+            Sockets.discardInput(channel);
+            Future<?> lingerTimer = channel.eventLoop().schedule(this::closeNow, LINGER_MS, TimeUnit.MILLISECONDS);
+            channel.closeFuture().addListener(_ -> lingerTimer.cancel(false));
         }
     }
 

@@ -4,8 +4,11 @@ import io.hotshard.client.net.AckDelayer;
 import io.hotshard.client.net.FrameDecoder;
 import io.hotshard.client.net.FrameEncoder;
 import io.hotshard.protocol.Frames;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.SocketChannel;
@@ -39,6 +42,19 @@ final class Sockets {
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(KIB, 4 * KIB, 256 * KIB).maxMessagesPerRead(1));
+    }
+
+    /** Drops all further input ahead of the frame decoder, where a partial frame would retain a whole read buffer. */
+    static void discardInput(SocketChannel channel) {
+        ChannelHandlerContext decoder = channel.pipeline().context(FrameDecoder.class);
+        if (decoder != null) {
+            channel.pipeline().addBefore(decoder.name(), null, new SimpleChannelInboundHandler<ByteBuf>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                    // The superclass releases bytes.
+                }
+            });
+        }
     }
 
     static void configureClientConnection(SocketChannel channel) {

@@ -31,7 +31,7 @@ class BodyLimiterTest {
     void addRoute() {
         router.addRoute(
                 HttpMethod.POST,
-                "/length",
+                "/v1/functions/length",
                 Access.PUBLIC,
                 request -> completedFuture(ApiResponse.createJson(request.body().length)));
     }
@@ -46,8 +46,8 @@ class BodyLimiterTest {
     @ValueSource(strings = {"Content-Length: 1000000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nf0000\r\n"})
     void refusesLargeBodyWithoutTokenBeforeItsEnd(String endOfHeaders) {
         HttpPeer peer = new HttpPeer(router);
-        peer.sendText(
-                "POST /length HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer wrong\r\n" + endOfHeaders + LARGE_BODY);
+        peer.sendText("POST /v1/functions/length HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer wrong\r\n"
+                + endOfHeaders + LARGE_BODY);
         Response response = peer.readResponse();
         assertEquals(401, response.status());
         assertEquals("close", response.headers().get("Connection"));
@@ -63,7 +63,7 @@ class BodyLimiterTest {
         assertEquals(
                 200,
                 new HttpPeer(router)
-                        .sendRequest("POST /length", LARGE_BODY.substring(1))
+                        .sendRequest("POST /v1/functions/length", LARGE_BODY.substring(1))
                         .status());
 
         senders.get(0).sendText("x");
@@ -78,7 +78,7 @@ class BodyLimiterTest {
     @Test
     void releasesIncompleteBodyWhenConnectionCloses() {
         HttpPeer peer = new HttpPeer(router);
-        peer.sendText("POST /length HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n");
+        peer.sendText("POST /v1/functions/length HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n");
         ByteBuf firstByte = Unpooled.buffer().writeByte('x');
         peer.channel.writeInbound(firstByte);
         assertEquals(1, firstByte.refCnt());
@@ -90,7 +90,7 @@ class BodyLimiterTest {
     private HttpPeer startLargeRequest() {
         HttpPeer peer = new HttpPeer(router);
         largeSenders.add(peer);
-        String request = HttpPeer.formatRequest("POST /length", LARGE_BODY + "x", AUTHORIZATION);
+        String request = HttpPeer.formatRequest("POST /v1/functions/length", LARGE_BODY + "x", AUTHORIZATION);
         peer.sendText(request.substring(0, request.length() - 1));
         return peer;
     }

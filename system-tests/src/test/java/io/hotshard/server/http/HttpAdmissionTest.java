@@ -64,10 +64,14 @@ class HttpAdmissionTest {
         HttpAdmission oneClient = new HttpAdmission(new ConnectionLimit(1), budget);
         assertEquals(
                 200,
-                new HttpPeer(router, oneClient).sendRequest("POST " + path, "").status());
+                new HttpPeer(router, oneClient)
+                        .sendRequest("POST " + path, "", AUTHORIZATION)
+                        .status());
         assertEquals(
                 429,
-                new HttpPeer(router, oneClient).sendRequest("POST " + path, "").status());
+                new HttpPeer(router, oneClient)
+                        .sendRequest("POST " + path, "", AUTHORIZATION)
+                        .status());
     }
 
     @Test
@@ -93,56 +97,62 @@ class HttpAdmissionTest {
             peer.channel.finishAndReleaseAll();
         }
         assertTrue((batchCount - 1L) * bodyBytes < limitBytes, "batchCount=" + batchCount);
-        assertEquals(429, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertEquals(
+                429, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
         line.complete(new byte[1]);
-        assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertEquals(
+                200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
     }
 
     @Test
     void boundsUnreadBatchesAndServesOtherConnections() {
         for (int index = 0; index < 8; index++) {
-            createStalledPeer().sendRequest(BATCH, "");
+            createStalledPeer().sendRequest(BATCH, "", AUTHORIZATION);
         }
         line.complete(new byte[LARGE_RESULT_BYTES]);
         assertTrue(
                 stalledBytes > 0 && stalledBytes < budget.getLimitBytes(SocketPool.HTTP_RESPONSES),
                 "stalledBytes=" + stalledBytes);
         resultBytes = LARGE_RESULT_BYTES;
-        assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertEquals(
+                200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
     }
 
     @Test
     void dropsOnlyLargeResultsWhileResponsesAreUnread() {
         resultBytes = LARGE_RESULT_BYTES;
         for (int index = 0; index < 200; index++) {
-            createStalledPeer().sendRequest(SINGLE_CALL, "");
+            createStalledPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION);
         }
         assertTrue(stalledBytes < budget.getLimitBytes(SocketPool.HTTP_RESPONSES), "stalledBytes=" + stalledBytes);
-        HttpPeer.Response dropped = createPeer().sendRequest(SINGLE_CALL, "");
+        HttpPeer.Response dropped = createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION);
         assertEquals(429, dropped.status());
         assertTrue(dropped.body().contains("UNKNOWN"), dropped.body());
         resultBytes = 10;
-        assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertEquals(
+                200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
 
         stalledWrites.forEach(ChannelPromise::trySuccess);
         resultBytes = LARGE_RESULT_BYTES;
-        assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertEquals(
+                200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
     }
 
     @Test
     void closesConnectionsThatDoNotReadUntilOthersGetLargeResults() {
         resultBytes = LARGE_RESULT_BYTES;
         List<HttpPeer> stalledPeers = new ArrayList<>();
-        while (createPeer().sendRequest(SINGLE_CALL, "").status() == 200) {
+        while (createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status() == 200) {
             stalledPeers.add(createStalledPeer());
-            stalledPeers.getLast().sendRequest(SINGLE_CALL, "");
+            stalledPeers.getLast().sendRequest(SINGLE_CALL, "", AUTHORIZATION);
         }
 
         for (int step = 0; step < 4; step++) {
             stalledPeers.forEach(peer -> peer.advanceTime(Duration.ofMillis(500)));
         }
 
-        assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertEquals(
+                200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
         assertTrue(stalledPeers.getLast().channel.isOpen(), "a connection was closed below half of the limit");
     }
 

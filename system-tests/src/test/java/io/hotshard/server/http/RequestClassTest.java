@@ -1,0 +1,195 @@
+package io.hotshard.server.http;
+
+import static io.hotshard.server.http.HttpPeer.formatRequest;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.node.MemoryBudget;
+import io.hotshard.cluster.node.SocketPool;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.net.ConnectionLimit;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests without a token, and those of operators, take bounded memory and none of the capacity for calls. */
+final class RequestClassTest {
+    private static final String AUTHORIZATION = "Authorization: Bearer " + HttpPeer.ADMIN_TOKEN;
+    private static final String NO_AUTHORIZATION = "Authorization: none";
+    private static final String CALL = "POST /v1/functions/f";
+    private static final int LARGE_BYTES = 64 * 1024;
+
+    private final HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
+    private final MemoryBudget budget = new MemoryBudget(new HeapBudget(32 << 20), 14 << 20);
+    private final HttpAdmission admission = new HttpAdmission(new ConnectionLimit(100), budget);
+    private final CompletableFuture<ApiResponse> slowResponse = new CompletableFuture<>();
+    private final List<HttpPeer> peers = new ArrayList<>();
+    private int slowRequestCount;
+    private int decodedRequestCount;
+
+    @BeforeEach
+    void addRoutes() {
+        ApiResponse largeResponse = new ApiResponse(HttpResponseStatus.OK, "text/plain", new byte[LARGE_BYTES]);
+        router.addRoute(
+                HttpMethod.POST,
+                FunctionRoutes.FUNCTIONS_PATH,
+                Access.APPLICATION,
+                _ -> completedFuture(largeResponse));
+        router.addRoute(HttpMethod.GET, "/large", Access.PUBLIC, _ -> completedFuture(largeResponse));
+        router.addRoute(HttpMethod.GET, "/probe", Access.PUBLIC, _ -> completedFuture(ApiResponse.createJson(1)));
+        HttpRouter.Handler slowHandler = _ -> {
+            slowRequestCount++;
+            return slowResponse;
+        };
+        router.addRoute(HttpMethod.GET, "/slow", Access.PUBLIC, slowHandler);
+        router.addRoute(HttpMethod.GET, "/slow-admin", Access.ADMIN, slowHandler);
+    }
+
+    @AfterEach
+    void closePeers() {
+        peers.forEach(peer -> peer.channel.finishAndReleaseAll());
+        peers.clear();
+    }
+
+    @Test
+    void decodesOneRequestAheadAndAnswersAllAfterHalfClose() {
+        HttpPeer peer = createPeer();
+        String decoderName =
+                peer.channel.pipeline().context(HttpRequestDecoder.class).name();
+        peer.channel.pipeline().addAfter(decoderName, null, new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                decodedRequestCount += message instanceof HttpRequest ? 1 : 0;
+                context.fireChannelRead(message);
+            }
+        });
+        peer.sendText(formatRequest("GET /slow", "").repeat(100));
+        peer.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        assertEquals(2, decodedRequestCount);
+
+        slowResponse.complete(ApiResponse.createJson(1));
+        for (int index = 0; index < 100; index++) {
+            assertEquals(200, peer.readResponse().status());
+        }
+        assertTrue(!peer.channel.isOpen());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {NO_AUTHORIZATION, AUTHORIZATION})
+    void boundsPipelinedInput(String authorization) {
+        assertBoundedInput(formatRequest("GET /slow", "", authorization).repeat(1_000));
+    }
+
+    @Test
+    void boundsIncompleteRequestsWithoutToken() {
+        assertBoundedInput("GET /slow HTTP/1.1\r\n" + "a: b\r\n".repeat(1_500));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsAbandonedRequests(boolean hasToken) {
+        String path = hasToken ? "GET /slow-admin" : "GET /slow";
+        String authorization = hasToken ? AUTHORIZATION : NO_AUTHORIZATION;
+        for (int index = 0; index < 5_000; index++) {
+            createPeer().sendRequest(path, "", authorization);
+            peers.getLast().channel.finishAndReleaseAll();
+        }
+        assertTrue(slowRequestCount < 5_000, "slowRequestCount=" + slowRequestCount);
+        assertServesCallsAndProbes();
+
+        slowResponse.complete(ApiResponse.createJson(1));
+        peers.forEach(peer -> peer.channel.runPendingTasks());
+        assertEquals(200, createPeer().sendRequest(path, "", authorization).status());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {NO_AUTHORIZATION, AUTHORIZATION})
+    void servesCallsDespiteUnreadResponsesOfOtherRoutes(String authorization) {
+        for (int index = 0; index < 200; index++) {
+            HttpPeer peer = createPeer();
+            peer.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                    ReferenceCountUtil.release(message);
+                }
+            });
+            peer.sendRequest("GET /large", "", authorization);
+        }
+        assertServesCallsAndProbes();
+        assertEquals(
+                429, createPeer().sendRequest("GET /large", "", authorization).status());
+    }
+
+    @Test
+    void countsNoCallWithoutTokenAsClient() {
+        for (int index = 0; index < 200; index++) {
+            assertEquals(
+                    401, createPeer().sendRequest(CALL, "", NO_AUTHORIZATION).status());
+        }
+        assertServesCallsAndProbes();
+    }
+
+    @Test
+    void keepsOperatorConnectedDespiteConnectionsWithoutToken() {
+        HttpPeer operator = createPeer();
+        assertNull(operator.sendRequest("GET /slow-admin", "", AUTHORIZATION));
+        for (int index = 0; index < 2_000; index++) {
+            createPeer();
+        }
+        assertTrue(operator.channel.isOpen() && !peers.get(1).channel.isOpen());
+    }
+
+    @Test
+    void reservesLargeBodiesForCalls() {
+        String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 2);
+        String request = formatRequest("GET /slow-admin", body, AUTHORIZATION);
+        for (int index = 0; index < BodyLimiter.MAX_LARGE_BODY_COUNT; index++) {
+            createPeer().sendText(request.substring(0, request.length() - 1));
+        }
+        assertEquals(200, createPeer().sendRequest(CALL, body, AUTHORIZATION).status());
+    }
+
+    /** The second round shows that closed connections have released their charges. */
+    private void assertBoundedInput(String text) {
+        for (int round = 0; round < 2; round++) {
+            for (int index = 0; index < 600; index++) {
+                createPeer().sendText(text);
+            }
+            long heldBytes = text.length()
+                    * peers.stream().filter(peer -> peer.channel.isOpen()).count();
+            assertTrue(
+                    heldBytes > 0 && heldBytes < budget.getLimitBytes(SocketPool.HTTP_RESPONSES) / 2,
+                    "heldBytes=" + heldBytes);
+            assertServesCallsAndProbes();
+            closePeers();
+        }
+    }
+
+    private void assertServesCallsAndProbes() {
+        assertEquals(200, createPeer().sendRequest(CALL, "", AUTHORIZATION).status());
+        assertEquals(200, createPeer().sendRequest("GET /probe", "").status());
+    }
+
+    private HttpPeer createPeer() {
+        peers.add(new HttpPeer(router, admission));
+        return peers.getLast();
+    }
+}
