@@ -30,7 +30,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private final Class<V> valueType;
     private final List<Enum<?>> rejections;
     private final Codec<A> argumentCodec;
-    private final boolean hasArrayArguments;
+    private final boolean hasMutableArguments;
     private final Codec<Result<V>> resultCodec;
     private final PartitionKind homeKind;
     private final ToLongFunction<A> homeSelector;
@@ -59,7 +59,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.valueType = builder.valueType;
         this.rejections = List.of(builder.rejections);
         this.argumentCodec = Codecs.getArgumentCodec(argumentType);
-        this.hasArrayArguments = RecordSchema.getSchema(argumentType).hasArrays();
+        this.hasMutableArguments = RecordSchema.getSchema(argumentType).isMutable();
         this.resultCodec = new ResultCodec<>(valueType, builder.rejections);
         this.homeKind = builder.homeKind;
         this.homeSelector = builder.homeSelector;
@@ -103,9 +103,9 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return argumentCodec;
     }
 
-    /** Returns whether decoded arguments can hold an array. All their other parts are immutable. */
-    public boolean hasArrayArguments() {
-        return hasArrayArguments;
+    /** Returns whether decoded arguments can hold an array or a list. All their other parts are immutable. */
+    public boolean hasMutableArguments() {
+        return hasMutableArguments;
     }
 
     public Codec<Result<V>> getResultCodec() {

@@ -87,7 +87,8 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         return components.get(components.size() - 1).since() > 0 || hasNestedSince();
     }
 
-    boolean isMutable() {
+    /** Returns whether a value can hold an array or a list. A constructor can replace an immutable list. */
+    public boolean isMutable() {
         for (Component component : components) {
             if (component.type().isMutable()) {
                 return true;

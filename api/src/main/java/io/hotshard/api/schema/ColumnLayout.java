@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * top-level component, and one for each nested Since component, with all its values. Columns are ordered by revision, so
  * the encoding of an earlier version is a prefix.
  *
- * <p>An earlier version keeps the trailing columns of a row, although it can change a list or an optional value that they
- * extend. So in a row such a column starts with a count, and each value follows the checksum of the outermost element
- * that contains it. An element without a match gets the default. So do the remaining ones of equal elements with different
- * values, of which that version has removed some.
+ * <p>An earlier version can change a list or an optional value that the trailing columns of a row extend. {@link
+ * ColumnTransfer} then rewrites them, but release 0.4.0 kept their bytes. So in a row such a column starts with a count, and
+ * each value follows the checksum of the outermost element that contains it. An element without a match gets the default. So
+ * do equal elements whose number has changed, unless the list was only extended, or the remaining ones had equal values.
  */
 public record ColumnLayout(Slot root, List<Column> columns) {
     /** Decodes as the default of any type. */
@@ -64,7 +64,7 @@ public record ColumnLayout(Slot root, List<Column> columns) {
 
     /** A parsed value. A record's component is null until its column has been read. */
     @SuppressWarnings("ArrayRecordComponent") // Nodes are compared by identity.
-    private record Node(Slot slot, byte[] prefix, @Nullable Node[] children) {}
+    record Node(Slot slot, byte[] prefix, @Nullable Node[] children) {}
 
     /** A record that has a column's component, within the outermost list element or optional value. */
     private record Occurrence(
@@ -129,7 +129,11 @@ public record ColumnLayout(Slot root, List<Column> columns) {
     /** inline holds one whole record. */
     public void writeColumns(ByteWriter inline, Usage usage, ByteWriter output) {
         Node record = readNode(root, new ByteReader(inline.getArray(), 0, inline.getLength()), ALL_COLUMNS);
-        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+        writeTree(record, 0, usage, output);
+    }
+
+    void writeTree(Node record, int firstColumnIndex, Usage usage, ByteWriter output) {
+        for (int columnIndex = firstColumnIndex; columnIndex < columns.size(); columnIndex++) {
             List<Occurrence> occurrences = listOccurrences(record, columnIndex);
             boolean hasChecksums = hasChecksums(columnIndex, usage);
             if (hasChecksums) {
@@ -147,6 +151,12 @@ public record ColumnLayout(Slot root, List<Column> columns) {
 
     /** Returns the inline form. Later columns remain in input. Throws MalformedDataException. */
     public ByteWriter readColumns(ByteReader input, Usage usage) {
+        ByteWriter inline = new ByteWriter();
+        writeNode(readTree(input, usage), ALL_COLUMNS, inline);
+        return inline;
+    }
+
+    Node readTree(ByteReader input, Usage usage) {
         Node record = new Node(root, new byte[0], new Node[root.children.size()]);
         Set<Node> ambiguousElements = Collections.newSetFromMap(new IdentityHashMap<>());
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
@@ -162,9 +172,7 @@ public record ColumnLayout(Slot root, List<Column> columns) {
                         : readNode(occurrence.getSlot(), input, columnIndex);
             }
         }
-        ByteWriter inline = new ByteWriter();
-        writeNode(record, ALL_COLUMNS, inline);
-        return inline;
+        return record;
     }
 
     /** Does {@link #readColumns}, and returns a reader of the result. */
@@ -181,17 +189,26 @@ public record ColumnLayout(Slot root, List<Column> columns) {
             ByteReader input, int columnIndex, List<Occurrence> occurrences, Set<Node> ambiguousElements) {
         Slot slot = findColumnSlot(root, columnIndex).orElseThrow();
         Map<Integer, List<Node>> valuesByChecksum = new HashMap<>();
-        for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
+        IdentityHashMap<Node, Integer> checksums = new IdentityHashMap<>();
+        int valueCount = input.readLength();
+        int samePositionCount = 0;
+        for (int index = 0; index < valueCount; index++) {
+            int checksum = input.readInt();
+            if (index < occurrences.size() && checksum == getChecksum(occurrences.get(index), checksums)) {
+                samePositionCount++;
+            }
             valuesByChecksum
-                    .computeIfAbsent(input.readInt(), checksum -> new ArrayList<>())
+                    .computeIfAbsent(checksum, key -> new ArrayList<>())
                     .add(readNode(slot, input, columnIndex));
         }
-        IdentityHashMap<Node, Integer> checksums = new IdentityHashMap<>();
+        boolean isOnlyExtended = samePositionCount == valueCount;
         Map<Integer, List<Occurrence>> occurrencesByChecksum =
                 occurrences.stream().collect(Collectors.groupingBy(occurrence -> getChecksum(occurrence, checksums)));
         occurrencesByChecksum.forEach((checksum, matches) -> {
             List<Node> values = valuesByChecksum.getOrDefault(checksum, List.of());
-            if (matches.size() < values.size() && !areEqualForEachElement(values, matches)) {
+            if (matches.size() < values.size()
+                    ? !areEqualForEachElement(values, matches)
+                    : matches.size() > values.size() && !values.isEmpty() && !isOnlyExtended) {
                 matches.forEach(occurrence -> ambiguousElements.add(occurrence.element));
             }
             for (int index = 0; index < matches.size(); index++) {

@@ -3,6 +3,7 @@ package io.hotshard.api.schema;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ValueType;
 import io.hotshard.api.schema.Schema.FunctionSchema;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param function null if the running version lacks it
  * @param isHomeKnown false if only schemas without homes declare the function. home is then COMPUTED, and a deploy can change it.
+ * @param hasArrayHome whether home is a byte[] argument, which a constructor or the selector can change in place
  * @param mayChangeArguments whether the running constructor can change the encoding of the arguments
  * @param versions the distinct declarations that clients could call, the running one first
  */
@@ -25,6 +27,7 @@ public record FunctionSignature(
         PartitionKind homeKind,
         HomeRule home,
         boolean isHomeKnown,
+        boolean hasArrayHome,
         boolean mayChangeArguments,
         List<Version> versions) {
     public record Version(ValueSchema arguments, ValueSchema value, List<String> rejections) {}
@@ -36,6 +39,13 @@ public record FunctionSignature(
         List<FunctionSchema> callable = new ArrayList<>(declarations);
         callable.removeIf(FunctionSchema::internal);
         HomeRule home = findEffectiveHome(callable);
+        List<Version> versions = callable.stream()
+                .map(declaration -> new Version(
+                        ValueSchema.parseFields(declaration.arguments()),
+                        ValueSchema.parseFields(declaration.value()),
+                        declaration.rejections()))
+                .distinct()
+                .toList();
         return new FunctionSignature(
                 first.name().hashCode(),
                 first.name(),
@@ -44,16 +54,19 @@ public record FunctionSignature(
                 PartitionKind.define(first.homeKind()),
                 Objects.requireNonNullElse(home, HomeRule.COMPUTED),
                 home != null,
+                home instanceof HomeRule.Argument argument && isByteArray(versions, argument.path()),
                 function != null
                         && !first.readOnly()
                         && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),
-                callable.stream()
-                        .map(declaration -> new Version(
-                                ValueSchema.parseFields(declaration.arguments()),
-                                ValueSchema.parseFields(declaration.value()),
-                                declaration.rejections()))
-                        .distinct()
-                        .toList());
+                versions);
+    }
+
+    private static boolean isByteArray(List<Version> versions, List<String> path) {
+        ValueSchema value = findArgumentsWith(versions, path.get(0));
+        for (String componentName : path) {
+            value = value.children().get(value.findComponentIndex(componentName));
+        }
+        return value.kind() == ValueType.Kind.BYTE_ARRAY;
     }
 
     /**
@@ -79,7 +92,7 @@ public record FunctionSignature(
             return homeKind.hashPartition(constant.partitionId());
         }
         List<String> path = ((HomeRule.Argument) home).path();
-        ValueSchema parent = findArgumentsWith(path.get(0));
+        ValueSchema parent = findArgumentsWith(versions, path.get(0));
         ByteReader arguments = parent.openInline(encodedArguments, ColumnLayout.Usage.ARGUMENTS);
         for (int depth = 0; depth < path.size(); depth++) {
             int componentIndex = parent.findComponentIndex(path.get(depth));
@@ -98,7 +111,7 @@ public record FunctionSignature(
     }
 
     /** A version whose schema has no home can lack the component. */
-    private ValueSchema findArgumentsWith(String componentName) {
+    private static ValueSchema findArgumentsWith(List<Version> versions, String componentName) {
         int index = 0;
         while (versions.get(index).arguments().findComponentIndex(componentName) < 0) {
             index++;

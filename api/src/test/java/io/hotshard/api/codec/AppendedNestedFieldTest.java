@@ -107,6 +107,15 @@ final class AppendedNestedFieldTest {
     }
 
     @Test
+    void givesNoElementTheFieldsOfOneToWhichOldVersionHasMadeItEqual() {
+        Section withDefaults = new Section("roof", null, null);
+
+        assertEquals(
+                List.of(withDefaults, withDefaults),
+                rewriteSections(List.of(FLOOR, ROOF), List.of(OLD_ROOF, OLD_ROOF)));
+    }
+
+    @Test
     void readsRowOfOldVersion() {
         ByteWriter row = new ByteWriter();
         Codecs.getRowCodec(OldEvent.class).encodeValue(OLD_EVENT, row);

@@ -118,9 +118,9 @@ public final class ClientCall extends TransactionCall {
         }
     }
 
-    /** Follows an execution after which the call waits. The function can have changed an array, and nothing else. */
+    /** Follows an execution after which the call waits. The function can have changed an array or a list. */
     public void dropMutableArguments() {
-        if (function.hasArrayArguments() || argumentBytes > MAX_RETAINED_ARGUMENT_BYTES) {
+        if (function.hasMutableArguments() || argumentBytes > MAX_RETAINED_ARGUMENT_BYTES) {
             arguments = null;
         }
     }
@@ -197,6 +197,13 @@ public final class ClientCall extends TransactionCall {
     /** A lookup of a stored result names no function either. */
     public boolean hasKnownFunction() {
         return !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.UNKNOWN_FUNCTION);
+    }
+
+    /** Returns whether the result of this call is a home record, if its request has no result here. */
+    public boolean needsHomeRecord() {
+        return homeRole == HomeRole.DECLARED_ARRAY_HOME
+                ? isValid() && selectedHomeHash != partitionHash
+                : homeRole == HomeRole.RECORD_PARTITION && isValid() && !isCancellation();
     }
 
     /** Such a call only reads an immutable result, so it is no attempt of its request. */

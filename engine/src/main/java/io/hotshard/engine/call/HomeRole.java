@@ -8,6 +8,11 @@ public enum HomeRole {
     HOME,
     /** The request's result here is its home record, or a refusal that makes one unnecessary. */
     RECORD_PARTITION,
+    /**
+     * The partition of a byte[] argument as it was sent. If application code changes that array in place, the request's
+     * result here is a home record. A cancellation follows it, since a call with the changed bytes does not come here.
+     */
+    DECLARED_ARRAY_HOME,
     /** The call executes here, even if the running version computes another home. */
     RECORDED_HOME
 }

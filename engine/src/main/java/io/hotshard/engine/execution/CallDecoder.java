@@ -24,24 +24,32 @@ import io.hotshard.engine.transaction.TransientFailures;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and answers the calls that are misdirected or invalid in any version. */
 final class CallDecoder {
     private final FunctionRunner runner;
     private final BiConsumer<Caller, byte[]> replySender;
+    private final IntSupplier clusterVersion;
     /** Whether invalid calls are decoded again, so that they must not use up a function's retries here. */
     private final boolean isSpeculative;
 
     private final ByteReader argumentReader = new ByteReader();
     private final ByteWriter constructedArguments = new ByteWriter();
 
-    CallDecoder(FunctionRunner runner, BiConsumer<Caller, byte[]> replySender, boolean isSpeculative) {
+    CallDecoder(
+            FunctionRunner runner,
+            BiConsumer<Caller, byte[]> replySender,
+            IntSupplier clusterVersion,
+            boolean isSpeculative) {
+        this.clusterVersion = clusterVersion;
         this.isSpeculative = isSpeculative;
         this.runner = runner;
         this.replySender = replySender;
@@ -96,14 +104,19 @@ final class CallDecoder {
                 ErrorCode.FUNCTION_PAUSED, Outcome.NOT_APPLIED, "an operator has paused function " + function);
     }
 
-    /** Returns false if call needs a home record and is not at its record partition, and has been redirected there. */
+    /** Returns false if call can need a home record and is not at that partition, and has been redirected there. */
     private boolean tryAssignHomeRole(ClientCall call, FunctionSignature signature, CallFrame frame) {
-        if (!signature.hasComputedHome() || signature.readOnly() || !hasRequestId(frame)) {
+        boolean hasArrayHome = signature.hasArrayHome() && clusterVersion.getAsInt() >= ClusterVersions.V3;
+        if (!(signature.hasComputedHome() || hasArrayHome) || signature.readOnly() || !hasRequestId(frame)) {
             return true;
         }
         if (call.hasFlag(CallFlags.FOLLOWS_HOME_RECORD)) {
             call.homeRole = HomeRole.RECORDED_HOME;
             return true;
+        }
+        if (hasArrayHome) {
+            call.homeRole = HomeRole.DECLARED_ARRAY_HOME;
+            return checkDeclaredHome(call, signature, frame);
         }
         call.homeRole = HomeRole.RECORD_PARTITION;
         long recordPartitionHash =
@@ -188,7 +201,9 @@ final class CallDecoder {
         if (!hasRequestId(frame)) {
             return refuseCall(call, code, message);
         }
-        if (call.signature != null && !checkDeclaredHome(call, call.signature, frame)) {
+        if (call.signature != null
+                && call.homeRole == HomeRole.HOME
+                && !checkDeclaredHome(call, call.signature, frame)) {
             return false;
         }
         InvalidCall arguments = new InvalidCall(call.partitionHash, code, outcome, message);

@@ -4,7 +4,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.call.HomeRole;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.request.RequestDeduplicator;
@@ -81,16 +80,16 @@ final class ClientCallRunner {
      * decode as they did before it waited.
      */
     boolean tryExecuteCall(ClientCall call) {
+        if (call.needsHomeRecord()) {
+            storeReply(call, new HomeRedirect(Target.RECORDED_HOME, call.selectedHomeHash).encodeReply());
+            return true;
+        }
         if (call.isCancellation()) {
             storeReply(call, CANCELLATION.encodeReply());
             return true;
         }
         if (call.arguments instanceof InvalidCall invalidCall) {
             refuseInvalidCall(call, invalidCall);
-            return true;
-        }
-        if (call.homeRole == HomeRole.RECORD_PARTITION) {
-            storeReply(call, new HomeRedirect(Target.RECORDED_HOME, call.selectedHomeHash).encodeReply());
             return true;
         }
         String refusal = call.function.isReadOnly() ? null : logRefusal;

@@ -79,8 +79,11 @@ public final class Executor {
         this.ownership = ownership;
         this.requests = new RequestDeduplicator(context, pipeline, metadata, statistics);
         CallPrefetcher prefetcher = new CallPrefetcher(rows, context.store().getResults(), requests, ownership);
-        this.decoder =
-                new CallDecoder(runner, (caller, reply) -> requests.sendReply(caller, reply, 0, reply.length), false);
+        this.decoder = new CallDecoder(
+                runner,
+                (caller, reply) -> requests.sendReply(caller, reply, 0, reply.length),
+                context.clusterVersion(),
+                false);
         this.scheduler =
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
         this.homes = new HomePartitionCache(ownership);

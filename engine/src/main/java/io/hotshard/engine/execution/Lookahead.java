@@ -8,6 +8,7 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.ClusterVersions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,9 @@ final class Lookahead {
             return;
         }
         FunctionRunner runner = new FunctionRunner(clock);
-        CallDecoder decoder = new CallDecoder(runner, (_, _) -> {}, true);
+        // The executor assigns the role again, and decodes each call that is not at its selected home in the oldest
+        // version.
+        CallDecoder decoder = new CallDecoder(runner, (_, _) -> {}, ClusterVersions.SUPPORTED::oldest, true);
         CallFrame cursor = new CallFrame(frame, firstCallIndex);
         ClientCall call = new ClientCall();
         argumentsByCallIndex = new Record[cursor.getCallCount()];

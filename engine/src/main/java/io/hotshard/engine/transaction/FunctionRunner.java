@@ -139,6 +139,11 @@ public final class FunctionRunner {
                 : createRetryableError(message);
     }
 
+    static CallError describeUnknownSchema(Catalog catalog, Table<?> table) {
+        return createRetryableError("a newer version of the application than version=" + catalog.getVersion()
+                + " has appended fields to a row of table " + table + ", whose nested records the call replaces");
+    }
+
     private static CallError createRetryableError(String message) {
         return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
     }

@@ -87,7 +87,7 @@ final class RowImporter {
             return true;
         } else if (value.getRemainingBytes() >= currentValue.getLength()) {
             // A later version's value also has the fields that the running one does not know.
-            transaction.appendUnknownFields(rowTable, partitionId, firstKey, secondKey, currentValue);
+            transaction.appendStoredFields(rowTable, partitionId, firstKey, secondKey, currentValue);
             // Zero bytes encode the defaults of those that the stored row lacks.
             currentValue.writeBytes(new byte[Math.max(0, value.getRemainingBytes() - currentValue.getLength())]);
             return equalsCurrentValue(value.getArray(), value.getPosition(), value.getRemainingBytes());

@@ -39,7 +39,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     private final RowCache rowCache;
     private final AccessSet accessSet = new AccessSet();
     private final ByteWriter values = accessSet.getValues();
-    private final UnknownFields unknownFields = new UnknownFields();
+    private final UnknownFields unknownFields;
     private final ColdAccesses coldAccesses = new ColdAccesses();
     private final LendableAccesses lendableAccesses;
     private final ByteWriter storedValue = new ByteWriter();
@@ -69,6 +69,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         this.loans = loans;
         this.scheduler = scheduler;
         this.rowCache = rowCache;
+        this.unknownFields = new UnknownFields(metadata.getLineage());
         this.lendableAccesses = new LendableAccesses(loans, accessSet);
     }
 
@@ -77,6 +78,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         // Each version of the application has its own record classes.
         if (catalog != newCall.catalog || rowCache.isFull()) {
             catalog = newCall.catalog;
+            unknownFields.setCatalog(catalog);
             rowCache.clear();
         }
         call = newCall;
@@ -172,8 +174,20 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         if (entry == null || readOnly || bypassesCache || !rowCache.tryReplaceRow(entry, codec, row)) {
             int offset = values.getLength();
             codec.encodeValue(row, values);
+            appendUnknownFields(table, partitionId, firstKey, secondKey, row, offset);
             putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
             invalidateCacheEntry(entry);
+        }
+    }
+
+    /** The encoding of row is the end of values from offset on. */
+    private void appendUnknownFields(
+            Table<?> table, long partitionId, long firstKey, long secondKey, Record row, int offset) {
+        if (!unknownFields.isEmpty()
+                && !unknownFields.tryAppendFields(
+                        table, createKey(table, partitionId, firstKey, secondKey), row, values, offset)) {
+            decodingFailure = FunctionRunner.describeUnknownSchema(getCall().catalog, table);
+            throw new IllegalStateException(decodingFailure.message());
         }
     }
 
@@ -182,9 +196,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
      * rows that the function has put in the cache there, so that they count too. Returns the value's new offset.
      */
     private int prepareWrite(int offset) {
-        // The write can also get up to a row of unknown fields.
-        int rowCount = RowCache.MAX_CHANGED_ENTRIES + 1;
-        return bypassesCache || !accessSet.isNearLimit(values.getLength() - offset, rowCount)
+        return bypassesCache || !accessSet.isNearLimit(values.getLength() - offset, RowCache.MAX_CHANGED_ENTRIES + 1)
                 ? offset
                 : moveCachedWrites(offset);
     }
@@ -251,9 +263,6 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     /** The row's value is the end of values from offset on. */
     private void putEncodedRow(Table<?> table, long partitionId, long firstKey, long secondKey, int offset) {
         RowAccess access = accessWrittenRow(table, partitionId, firstKey, secondKey);
-        if (!unknownFields.isEmpty()) {
-            unknownFields.appendFields(access.getKey(), values);
-        }
         int length = values.getLength() - offset;
         if (length > Limits.MAX_ROW_BYTES) {
             throw AccessSet.createLimitError("a row of table " + access.table + " has " + length
@@ -437,8 +446,8 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     }
 
     /** Writes the fields of a later version that {@link #tryEncodeCurrentRow} has omitted. */
-    void appendUnknownFields(Table<?> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
-        unknownFields.appendFields(createKey(table, partitionId, firstKey, secondKey), output);
+    void appendStoredFields(Table<?> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
+        unknownFields.appendStoredFields(createKey(table, partitionId, firstKey, secondKey), output);
     }
 
     /** Puts a row whose value is the remainder of value, which any version can have encoded. It keeps unknown fields, as a put does. */
@@ -451,6 +460,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             // Unknown fields must follow exactly the running version's.
             R row = Objects.requireNonNull(decodeRow(table, partitionId, firstKey, secondKey, value));
             table.getRowCodec().encodeValue(row, values);
+            appendUnknownFields(table, partitionId, firstKey, secondKey, row, offset);
         }
         putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
         invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
@@ -507,7 +517,8 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             throw e;
         }
         if (value.hasRemaining()) {
-            unknownFields.retainFields(createKey(table, partitionId, firstKey, secondKey), value);
+            unknownFields.retainFields(
+                    table, createKey(table, partitionId, firstKey, secondKey), row, value, !readOnly);
         }
         return row;
     }

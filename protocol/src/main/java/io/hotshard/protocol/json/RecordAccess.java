@@ -1,7 +1,9 @@
 package io.hotshard.protocol.json;
 
 import io.hotshard.api.codec.RecordSchema;
+import io.hotshard.api.codec.ValueType;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,35 @@ public final class RecordAccess {
             nullCount = access.getValue(record, component) == null ? nullCount + 1 : 0;
         }
         return nullCount;
+    }
+
+    /** Returns the records that the lists and optional values of record contain at any depth, in depth-first order. */
+    public static List<Record> listRepeatedRecords(Record record) {
+        List<Record> records = new ArrayList<>();
+        addComponentRecords(record, false, records);
+        return records;
+    }
+
+    private static void addComponentRecords(Record record, boolean isRepeated, List<Record> output) {
+        RecordAccess access = getAccess(record.getClass());
+        for (RecordSchema.Component component : access.getComponents()) {
+            ValueType type = component.type();
+            if (type.getInnermostType().kind() == ValueType.Kind.RECORD) {
+                addValueRecords(access.getValue(record, component), type, isRepeated || type.optional(), output);
+            }
+        }
+    }
+
+    private static void addValueRecords(
+            @Nullable Object value, ValueType type, boolean isRepeated, List<Record> output) {
+        if (value != null && type.kind() == ValueType.Kind.LIST) {
+            ((List<?>) value).forEach(element -> addValueRecords(element, type.requireElementType(), true, output));
+        } else if (value instanceof Record record) {
+            if (isRepeated) {
+                output.add(record);
+            }
+            addComponentRecords(record, isRepeated, output);
+        }
     }
 
     List<RecordSchema.Component> getComponents() {

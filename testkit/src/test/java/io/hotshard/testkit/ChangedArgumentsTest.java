@@ -1,0 +1,185 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.RequestIdentityTest.assertError;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.KeySelector;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.testkit.RequestIdentityTest.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Application code that changes its arguments in place. */
+final class ChangedArgumentsTest {
+    record Account(@PartitionId long id, long paymentCount) {}
+
+    record Subnet(@PartitionId byte[] address, long hitCount) {}
+
+    record Count(long value) {}
+
+    record Payout(long payerId, List<Long> recipientIds) {
+        Payout {
+            recipientIds = new ArrayList<>(recipientIds);
+        }
+    }
+
+    /** What an HTTP client sends. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Address(byte[] address) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record MaskedAddress(byte[] address) {
+        MaskedAddress {
+            maskAddress(address);
+        }
+    }
+
+    enum Change {
+        PAUSE,
+        REMOVAL,
+        NO_MASK
+    }
+
+    private static final PartitionKind KIND = PartitionKind.define("account");
+    private static final Table<Account> ACCOUNTS = Table.defineLendable(1, "accounts", KIND, Account.class);
+    private static final Table<Subnet> SUBNETS = Table.define(2, "subnets", KIND, Subnet.class);
+
+    private static final TransactionFunction<Payout, Count> PAY = TransactionFunction.define(
+                    "pay", Payout.class, Count.class)
+            .homeIn(KIND, Payout::payerId)
+            .writes((context, payout) -> {
+                long paidCount = 0;
+                for (; !payout.recipientIds().isEmpty(); paidCount++) {
+                    long id = payout.recipientIds().removeFirst();
+                    Account account = context.get(ACCOUNTS, id);
+                    context.put(ACCOUNTS, new Account(id, account == null ? 1 : account.paymentCount() + 1));
+                }
+                return Result.ok(new Count(paidCount));
+            });
+
+    private static final TransactionFunction<Address, Count> HIT = defineHit(Address.class, Address::address);
+    private static final Catalog MASKING_CONSTRUCTOR =
+            createCatalog(0, PAY, defineHit(MaskedAddress.class, MaskedAddress::address));
+    private static final Catalog MASKING_SELECTOR = createCatalog(1, defineHit(Address.class, arguments -> {
+        maskAddress(arguments.address());
+        return arguments.address();
+    }));
+
+    @AutoClose
+    private final TallyCluster cluster = new TallyCluster(MASKING_CONSTRUCTOR);
+
+    private final Requests requests = cluster.cluster.getRequests();
+    private final RequestId requestId = requests.createRequestId(HIT);
+
+    @Test
+    void givesEachExecutionTheListThatWasSent() {
+        List<Long> recipientIds = LongStream.range(1, 9).boxed().toList();
+
+        CallOutcome<Count> outcome = requests.executeRequest(PAY, new Payout(0, recipientIds));
+
+        assertEquals(Result.ok(new Count(8)), outcome.requireResult());
+        assertEquals(
+                Set.copyOf(recipientIds.stream().map(id -> new Account(id, 1)).toList()),
+                Set.copyOf(requests.exportTable(ACCOUNTS)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsResultWithoutTheConstructorThatChangedItsHome(Change change) {
+        assertResultSurvivesChange(MASKING_CONSTRUCTOR, change);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsResultWithoutTheSelectorThatChangedItsHome(Change change) {
+        cluster.deployCatalog(MASKING_SELECTOR);
+        assertResultSurvivesChange(MASKING_SELECTOR, change);
+    }
+
+    @Test
+    void executesNoRequestThatWasCancelledDuringPause() {
+        cluster.deployCatalog(MASKING_CONSTRUCTOR.withPausedFunctions(Set.of(HIT.getName())));
+        assertError(ErrorCode.REQUEST_CANCELLED, cancelHit(7));
+
+        cluster.deployCatalog(MASKING_CONSTRUCTOR);
+
+        assertError(ErrorCode.REQUEST_CANCELLED, sendHit(7));
+        assertEquals(List.of(), requests.exportTable(SUBNETS));
+    }
+
+    /** A Java client sends the bytes that the constructor has changed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void sharesResultBetweenSentAndConstructedHome(int firstHostByte) {
+        Result<Count> expectedResult = sendHit(firstHostByte).requireResult();
+
+        assertEquals(expectedResult, cancelHit(7 - firstHostByte).requireResult());
+        assertEquals(expectedResult, sendHit(7 - firstHostByte).requireResult());
+    }
+
+    private void assertResultSurvivesChange(Catalog catalog, Change change) {
+        Result<Count> expectedResult = sendHit(7).requireResult();
+
+        cluster.deployCatalog(
+                switch (change) {
+                    case PAUSE -> catalog.withPausedFunctions(Set.of(HIT.getName()));
+                    case REMOVAL -> createCatalog(2).withHistory(List.of(catalog.getSchema()), LegacyResults.NONE);
+                    case NO_MASK -> createCatalog(2, HIT);
+                });
+
+        assertEquals(expectedResult, sendHit(7).requireResult());
+        assertEquals(expectedResult, cancelHit(7).requireResult());
+        assertEquals(
+                List.of(1L),
+                requests.exportTable(SUBNETS).stream().map(Subnet::hitCount).toList());
+    }
+
+    private CallOutcome<Count> sendHit(int hostByte) {
+        return requests.submitCall(HIT, createAddress(hostByte), requestId).get();
+    }
+
+    private CallOutcome<Count> cancelHit(int hostByte) {
+        return requests.submitCancellation(HIT, createAddress(hostByte), requestId)
+                .get();
+    }
+
+    private static Address createAddress(int hostByte) {
+        return new Address(new byte[] {10, 0, 0, (byte) hostByte});
+    }
+
+    private static void maskAddress(byte[] address) {
+        address[3] = 0;
+    }
+
+    private static <A extends Record> TransactionFunction<A, Count> defineHit(Class<A> type, KeySelector<A> selector) {
+        return TransactionFunction.define("hit", type, Count.class)
+                .homeInKey(KIND, selector)
+                .writes((context, arguments) -> {
+                    byte[] address = (byte[]) selector.selectKey(arguments);
+                    Subnet subnet = context.get(SUBNETS, address);
+                    long hitCount = subnet == null ? 1 : subnet.hitCount() + 1;
+                    context.put(SUBNETS, new Subnet(address, hitCount));
+                    return Result.ok(new Count(hitCount));
+                });
+    }
+
+    private static Catalog createCatalog(long version, TransactionFunction<?, ?>... functions) {
+        return new Catalog(new Version(List.of(ACCOUNTS, SUBNETS), List.of(functions)), version, FunctionMonitor.NONE);
+    }
+}
