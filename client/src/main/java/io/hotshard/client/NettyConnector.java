@@ -157,6 +157,10 @@ final class NettyConnector implements Connector {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object frame) {
+            if (!hasReceivedFrame) {
+                // The other side is a node, whose feed pages hold whole log entries of any size.
+                context.pipeline().get(FrameDecoder.class).setMaxFrameBytes(Integer.MAX_VALUE);
+            }
             hasReceivedFrame = true;
             hasFrameInCurrentRead = true;
             notifyListener(() -> listener.receiveFrame((byte[]) frame));

@@ -5,6 +5,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.EntryLimits;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.ClientConnection;
@@ -145,6 +146,7 @@ final class ShardLeader {
                 pipelineStatistics,
                 queue,
                 context.heap().openAccount(HeapPool.BATCHES),
+                new EntryLimits(context.clusterVersion()),
                 context.batchIntervalNs());
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
@@ -329,6 +331,7 @@ final class ShardLeader {
         loans.setTime(nowNs);
         links.applyReceivedFrames(linkUser, nowNs);
         boolean released = releaseBatches(nowNs);
+        loans.resumeReturns();
         long quorumTimeMs = replica.getQuorumTimeMs();
         hasCurrentTime = quorumTimeMs != Replica.UNKNOWN_TIME;
         long plannedTimeMs = executor.getPlannedTimeMs();

@@ -19,7 +19,7 @@ public final class Frames {
     public static final int NO_NODE = -1;
     /** The limit for a frame that a client sends. */
     public static final int MAX_CLIENT_FRAME_BYTES = 1024 * 1024;
-    /** The limit for a frame that a node sends. */
+    /** The limit for a frame that a node sends, except for a page of the change feed, which can hold a larger entry. */
     public static final int MAX_NODE_FRAME_BYTES = 32 * 1024 * 1024;
 
     private static final FrameType[] TYPES = FrameType.values();

@@ -1,17 +1,22 @@
 package io.hotshard.replication;
 
 import io.hotshard.replication.Message.Fragment;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the fragments of a {@link FrameSender}. An incomplete frame counts as lost once a later one has begun. */
+/**
+ * Joins the fragments of a {@link FrameSender}. An incomplete frame counts as lost once a later one has begun. A frame has
+ * no maximum size, because a refused entry could never be replicated, so it is allocated only once all of it has arrived.
+ */
 final class FrameAssembler {
-    private final Set<Integer> receivedOffsets = new HashSet<>();
+    private static final int NO_FRAME = -1;
+
+    private final Map<Integer, byte[]> fragmentsByOffset = new HashMap<>();
     private long lastSequence;
     private long frameId;
-    private byte @Nullable [] frame;
-    private int receivedBytes;
+    private int frameBytes = NO_FRAME;
+    private long receivedBytes;
 
     long getLastSequence() {
         return lastSequence;
@@ -22,23 +27,23 @@ final class FrameAssembler {
         lastSequence = Math.max(lastSequence, fragment.sequence());
         if (fragment.frameId() > frameId) {
             frameId = fragment.frameId();
-            frame = new byte[fragment.frameBytes()];
-            receivedOffsets.clear();
+            frameBytes = fragment.frameBytes();
+            fragmentsByOffset.clear();
             receivedBytes = 0;
         }
-        byte[] target = frame;
-        if (target == null
-                || fragment.frameId() != frameId
-                || fragment.frameBytes() != target.length
-                || !receivedOffsets.add(fragment.offset())) {
+        if (fragment.frameId() != frameId
+                || fragment.frameBytes() != frameBytes
+                || fragmentsByOffset.putIfAbsent(fragment.offset(), fragment.bytes()) != null) {
             return null;
         }
-        System.arraycopy(fragment.bytes(), 0, target, fragment.offset(), fragment.bytes().length);
         receivedBytes += fragment.bytes().length;
-        if (receivedBytes < target.length) {
+        if (receivedBytes < frameBytes) {
             return null;
         }
-        frame = null;
-        return target;
+        byte[] frame = new byte[frameBytes];
+        fragmentsByOffset.forEach((offset, bytes) -> System.arraycopy(bytes, 0, frame, offset, bytes.length));
+        fragmentsByOffset.clear();
+        frameBytes = NO_FRAME;
+        return frame;
     }
 }

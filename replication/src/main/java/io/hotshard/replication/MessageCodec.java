@@ -289,9 +289,7 @@ final class MessageCodec {
                 reader.readInt(),
                 reader.readInt(),
                 readPayload(reader));
-        if (fragment.frameBytes() > Frames.MAX_NODE_FRAME_BYTES
-                || fragment.offset() < 0
-                || (long) fragment.offset() + fragment.bytes().length > fragment.frameBytes()) {
+        if (fragment.offset() < 0 || (long) fragment.offset() + fragment.bytes().length > fragment.frameBytes()) {
             throw new MalformedDataException("a fragment has offset=" + fragment.offset() + " and length="
                     + fragment.bytes().length + " in frameBytes=" + fragment.frameBytes());
         }

@@ -4,7 +4,6 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
-import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.rows.RowStore;
@@ -27,9 +26,6 @@ public final class CommitPipeline {
     private static final int MAX_PACED_BATCHES_IN_FLIGHT = 4;
     private static final int MAX_SPARE_BATCHES = 2 * MAX_PACED_BATCHES_IN_FLIGHT;
     private static final int MAX_BATCHES_IN_FLIGHT = 32;
-
-    /** Leaves space in a frame for the effects of one more link frame and one more call. */
-    private static final int OVERSIZED_BATCH_BYTES = Frames.MAX_NODE_FRAME_BYTES / 4;
 
     private static final class Batch {
         final ReplyBuffer replies;
@@ -63,6 +59,7 @@ public final class CommitPipeline {
     /** Holds the batches in flight. */
     private final HeapAccount heap;
 
+    private final EntryLimits entryLimits;
     private final BatchPacer pacer;
     private final EffectWriter effects;
     private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
@@ -85,6 +82,7 @@ public final class CommitPipeline {
             PipelineStatistics statistics,
             StreamReceiver<ClientConnection> streams,
             HeapAccount heap,
+            EntryLimits entryLimits,
             long minIntervalNs) {
         this.shardId = shardId;
         this.replica = replica;
@@ -93,6 +91,7 @@ public final class CommitPipeline {
         this.statistics = statistics;
         this.streams = streams;
         this.heap = heap;
+        this.entryLimits = entryLimits;
         this.pacer = new BatchPacer(replica::getCommitLatencyNs, minIntervalNs);
         this.effects = new EffectWriter(
                 store.getRows(), store.getResults(), metadata::recordResult, metadata.getLineage()::getValue);
@@ -101,6 +100,10 @@ public final class CommitPipeline {
 
     public EffectWriter getEffects() {
         return effects;
+    }
+
+    public EntryLimits getEntryLimits() {
+        return entryLimits;
     }
 
     public PendingLatencies getPendingLatencies() {
@@ -210,9 +213,9 @@ public final class CommitPipeline {
                 || undoLog.getLength() + undoLog.getRetainedBytes() >= FULL_UNDO_BYTES;
     }
 
-    /** Returns whether more effects could make the open batch too large for a frame or for the heap. A commit ends that. */
+    /** Returns whether more effects could make the open batch too large for an entry or for the heap. A commit ends that. */
     public boolean isOpenBatchOversized() {
-        return effects.getLength() + effects.getUndoLog().getLength() >= OVERSIZED_BATCH_BYTES
+        return effects.getLength() + effects.getUndoLog().getLength() >= EntryLimits.OVERSIZED_BATCH_BYTES
                 || (isOpenBatchFull() && !heap.hasCapacity());
     }
 
@@ -245,6 +248,7 @@ public final class CommitPipeline {
                 SystemSchema.writeVersion(effects);
             }
             metadata.writeRow(effects);
+            entryLimits.checkEntry(shardId, effects.getLength());
             byte[] payload = effects.takeBatch();
             lastLoggedIndex = replica.appendBatch(payload);
             store.getResults().closeBatch(lastLoggedIndex);

@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.schema.SchemaLineage;
+import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
@@ -119,10 +120,10 @@ public final class EffectWriter implements EffectSink {
 
     @Override
     public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (rangeCopy != null) {
-            copyDeletion(rangeCopy, partitionHash, tableId, firstKey, secondKey);
-        }
         byte[] originals = originalKeys.readOriginals(partitionHash, tableId, firstKey, secondKey);
+        if (rangeCopy != null) {
+            copyDeletion(rangeCopy, partitionHash, tableId, firstKey, secondKey, originals);
+        }
         int previousLength = rows.delete(partitionHash, tableId, firstKey, secondKey, undoLog.getValueOutput());
         if (previousLength == RowStore.ABSENT) {
             return;
@@ -132,12 +133,19 @@ public final class EffectWriter implements EffectSink {
         batch.deleteRow(partitionHash, tableId, firstKey, secondKey, originals, 0, originals.length);
     }
 
-    private void copyDeletion(RangeCopy copy, long partitionHash, int tableId, long firstKey, long secondKey) {
+    /** Returns the bytes that the deletion of a row would log besides its effect's header. */
+    public int measureOriginalKeys(KeyView key) {
+        return originalKeys.readOriginals(key.partitionHash, key.tableId, key.firstKey, key.secondKey).length;
+    }
+
+    /** The destination logs the originals too, so they must count toward the size of a chunk. */
+    private void copyDeletion(
+            RangeCopy copy, long partitionHash, int tableId, long firstKey, long secondKey, byte[] originals) {
         ByteWriter value = new ByteWriter(0);
         boolean needsValue = tableId == SystemTables.SCHEDULED_CALLS;
         if (rows.get(partitionHash, tableId, firstKey, secondKey, needsValue ? value : null) != RowStore.ABSENT
                 && isInRange(copy.range(), partitionHash, tableId, value.getArray(), 0)) {
-            copy.sink().deleteRow(partitionHash, tableId, firstKey, secondKey);
+            copy.sink().deleteRow(partitionHash, tableId, firstKey, secondKey, originals, 0, originals.length);
         }
     }
 

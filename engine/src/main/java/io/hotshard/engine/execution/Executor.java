@@ -15,6 +15,7 @@ import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
+import io.hotshard.engine.transaction.DeletionLimit;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.RowCache;
 import io.hotshard.engine.transaction.Transaction;
@@ -88,7 +89,13 @@ public final class Executor {
         PartitionLock lock = new PartitionLock();
         this.parkedCalls = new ParkedCalls(loans, context.heap(), lock);
         this.rowCache = new RowCache(pipeline.getEffects());
-        this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
+        this.transaction = new Transaction(
+                rows,
+                metadata,
+                loans,
+                scheduler,
+                rowCache,
+                new DeletionLimit(pipeline.getEntryLimits(), pipeline.getEffects()));
         IdDependentKeys idDependentKeys = new IdDependentKeys(context.clock(), metadata, runner, transaction, loans);
         this.starvingCalls = new StarvingCalls(
                 context.clock(), runner, transaction, metadata, loans, parkedCalls, lock, idDependentKeys);
@@ -195,6 +202,7 @@ public final class Executor {
 
     public void startDecodedCall() {
         intake.startDecodedCall();
+        loans.limitUnloggedBytes();
     }
 
     public void queueExport(ClientConnection connection, ExportFrame frame, long nowNs) {
@@ -230,6 +238,7 @@ public final class Executor {
         } else {
             resumer.resumeNextCall(catalog, nowNs);
         }
+        loans.limitUnloggedBytes();
     }
 
     /** Returns when {@link #queueDueCalls} should next run, or Long.MAX_VALUE if other events will prompt it. */

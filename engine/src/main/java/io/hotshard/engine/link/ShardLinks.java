@@ -391,7 +391,7 @@ public final class ShardLinks {
         }
     }
 
-    /** Returns and chunks add to the open batch without waiting for a quantum, and must not make it exceed a frame. */
+    /** Returns and chunks add to the open batch without waiting for a quantum, and must not make it exceed the limit of an entry. */
     public boolean canDeliverMessages() {
         return !pipeline.isOpenBatchOversized();
     }

@@ -29,6 +29,8 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     /** Whether a call of another shard is known to wait for the row. */
     boolean isContended;
 
+    /** Whether this object is among the borrower's postponedRows. */
+    boolean isReturnPostponed;
     /** The key of the row's own outbox row, if it was changed and stayed here. */
     long outboxKey = Outbox.NO_KEY;
 
@@ -86,7 +88,8 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
             copyValue(value, offset, length);
         } else {
             insertedRows.writeValue(key, value, offset, length);
-            borrower.memory.addBytes(insertedRows.getHeapBytes() - earlierBytes);
+            addInsertedBytes(insertedRows.getHeapBytes() - earlierBytes);
+            insertedRows.updateFullness(borrower.insertedBytes);
             latestInterval.setInterval(key, spans);
         }
         isChanged = true;
@@ -98,10 +101,12 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
         if (isSingleKey()) {
             return hasKey(key);
         }
-        return isPresent()
-                && containsKey(key)
-                && !excludesKey(key)
-                && (!insertedRows.isFull() || insertedRows.findValue(key) != null);
+        return isPresent() && containsKey(key) && !excludesKey(key) && !insertedRows.isFull();
+    }
+
+    private void addInsertedBytes(int deltaBytes) {
+        borrower.memory.addBytes(deltaBytes);
+        borrower.insertedBytes += deltaBytes;
     }
 
     /** Returns whether this is a present interval whose grant lacks key, although its bounds contain that. */
@@ -157,7 +162,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
         group = newGroup;
         setValueArray(smallValue);
         if (isChanged && !isSingleKey()) {
-            borrower.memory.addBytes(-insertedRows.getHeapBytes());
+            addInsertedBytes(-insertedRows.getHeapBytes());
             insertedRows.clear();
         }
         isChanged = false;

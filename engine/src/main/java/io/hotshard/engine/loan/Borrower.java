@@ -12,6 +12,7 @@ import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
 import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.protocol.Frames;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,9 @@ final class Borrower {
     final ContentionEstimate contentionEstimate = new ContentionEstimate();
     final PredictedAcquires predictedAcquires = new PredictedAcquires();
 
+    /** The sum of {@link InsertedRows#getHeapBytes} over the present intervals. */
+    long insertedBytes;
+
     private final ShardLinks links;
     private final CallTimestamps timestamps;
     private final Outbox outbox;
@@ -49,6 +53,9 @@ final class Borrower {
 
     /** The rows changed since the last {@link #logPresentRows}. Most have been returned, and so logged, by then. */
     private final List<BorrowedRow> changedRows = new ArrayList<>();
+
+    /** The changed rows that stay here until the open batch can take their returns. They can have left since. */
+    private final ArrayDeque<BorrowedRow> postponedRows = new ArrayDeque<>(0);
 
     private int changedBytes;
 
@@ -134,6 +141,7 @@ final class Borrower {
         rows.forEachRow(BorrowedRow::checkInvariants);
         if (presentRowCount == 0) {
             memory.checkBalance(0);
+            assert insertedBytes == 0 : "insertedBytes=" + insertedBytes + " without a present row";
         }
     }
 
@@ -402,6 +410,14 @@ final class Borrower {
         if (row.isPresent() ? row.isRetained() : row.hasClaims()) {
             return;
         }
+        if (row.isChanged && !links.canDeliverMessages()) {
+            // One timer, message or call can release any number of rows.
+            if (!row.isReturnPostponed) {
+                row.isReturnPostponed = true;
+                postponedRows.add(row);
+            }
+            return;
+        }
         RemoteOwner owner = row.getGroup().owner;
         if (row.isPresent()) {
             outbox.deletePresentRow(row);
@@ -419,6 +435,16 @@ final class Borrower {
             mergePendingIntervals(row);
         }
         replaceRequest(row, owner, row.findOldestClaimTimestamp());
+    }
+
+    void resumeReturns() {
+        while (!postponedRows.isEmpty() && links.canDeliverMessages()) {
+            BorrowedRow row = postponedRows.removeFirst();
+            row.isReturnPostponed = false;
+            if (row.isPresent()) {
+                releaseUnlessRetained(row);
+            }
+        }
     }
 
     /** Withdraws the other requests that overlap interval, and lets their calls wait for it instead. */

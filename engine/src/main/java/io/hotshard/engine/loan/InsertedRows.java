@@ -9,15 +9,23 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that calls have inserted in a tracked interval while it is here. Reusable. */
+/**
+ * The rows that calls have inserted in a tracked interval while it is here. They are logged and returned as one value, so a
+ * full interval provides no key until it has returned. A call can therefore add its write set to at most FULL_BYTES, and
+ * its 64 intervals have at most 3 MiB of earlier rows. Reusable.
+ */
 final class InsertedRows {
-    /** The rows return as one value, so a full interval provides no further keys. */
     private static final int FULL_BYTES = 1024 * 1024;
+
+    // While all intervals together have FULL_TOTAL_BYTES, a write fills an interval at MIN_FULL_BYTES.
+    private static final int FULL_TOTAL_BYTES = 2 * FULL_BYTES;
+    private static final int MIN_FULL_BYTES = 16 * 1024;
 
     private static final int HEAP_BYTES_PER_ROW = 100;
 
     private Map<RowKey, byte[]> valuesByKey = Map.of();
     private int heapBytes;
+    private boolean isFull;
 
     /** It exceeds the encoded length. */
     int getHeapBytes() {
@@ -25,7 +33,12 @@ final class InsertedRows {
     }
 
     boolean isFull() {
-        return heapBytes >= FULL_BYTES;
+        return isFull;
+    }
+
+    /** Follows each write. totalBytes is the heap of the rows of all present intervals. */
+    void updateFullness(long totalBytes) {
+        isFull |= heapBytes >= (totalBytes < FULL_TOTAL_BYTES ? FULL_BYTES : MIN_FULL_BYTES);
     }
 
     byte @Nullable [] findValue(KeyView key) {
@@ -55,5 +68,6 @@ final class InsertedRows {
     void clear() {
         valuesByKey = Map.of();
         heapBytes = 0;
+        isFull = false;
     }
 }

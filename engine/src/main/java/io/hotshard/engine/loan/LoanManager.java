@@ -172,9 +172,14 @@ public final class LoanManager {
         lender.logReturnedLoans();
     }
 
-    /** Logs large changes of borrowed rows early, so that they count toward the size of the open batch. */
+    /** Logs large changes of borrowed rows early, so that they count toward the size of the open batch. It follows each call. */
     public void limitUnloggedBytes() {
         borrower.limitUnloggedBytes();
+    }
+
+    /** Returns the borrowed rows for which an earlier batch had no capacity. */
+    public void resumeReturns() {
+        borrower.resumeReturns();
     }
 
     public RowWaiters getWaiters() {

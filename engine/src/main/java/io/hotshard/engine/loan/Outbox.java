@@ -154,6 +154,13 @@ final class Outbox {
         }
     }
 
+    /** Makes a large return count toward the size of the open batch. */
+    void logOpenRowIfFull() {
+        if (openEntries.getLength() > FULL_ROW_BYTES) {
+            logOpenRow();
+        }
+    }
+
     /** Logs the value of a changed row that stays here. */
     void logPresentRow(BorrowedRow row) {
         if (row.outboxKey == NO_KEY) {

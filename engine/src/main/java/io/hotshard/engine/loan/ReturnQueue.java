@@ -140,6 +140,7 @@ final class ReturnQueue {
             addReturnEntry(outbox.addReturn(ownerShardId, returnedRows), returnedRows.getLength());
             setRemainingGrowthBytes(remainingGrowthBytes - returnedRows.getLength());
             if (returnedRows.getLength() > links.getMaxCopiedContentBytes()) {
+                outbox.logOpenRowIfFull();
                 links.sendAfterCommit(
                         link, new LazyReturn(lastEntryNumber, previousEntryNumber, lastSlot), contendedRowCount);
                 return;

@@ -113,6 +113,7 @@ final class MoveDestination {
         while (incoming != null
                 && !parkedChunks.isEmpty()
                 && appliedBytes < MAX_BYTES_PER_STEP
+                && links.canDeliverMessages()
                 && !refuseIfFull(incoming)
                 && context.limits().getLogRefusal() == null) {
             Chunk chunk = parkedChunks.removeFirst();

@@ -80,6 +80,9 @@ public final class FunctionRunner {
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
             }
+            if (status == Status.OK) {
+                transaction.checkWrites();
+            }
             CallError decodingFailure = transaction.getDecodingFailure();
             return decodingFailure == null ? status : refuseExecution(decodingFailure, output, replyOffset);
         } catch (Throwable thrown) {

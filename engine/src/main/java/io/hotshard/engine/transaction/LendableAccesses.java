@@ -36,7 +36,6 @@ public final class LendableAccesses {
         if (isEmpty()) {
             return;
         }
-        loans.limitUnloggedBytes();
         accessCount = 0;
         scannedKeyCount = 0;
         scannedIntervals.clear();

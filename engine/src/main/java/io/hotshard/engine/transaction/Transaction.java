@@ -37,6 +37,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     private final LoanManager loans;
     private final ScheduledCallEncoder scheduler;
     private final RowCache rowCache;
+    private final DeletionLimit deletionLimit;
     private final AccessSet accessSet = new AccessSet();
     private final ByteWriter values = accessSet.getValues();
     private final UnknownFields unknownFields = new UnknownFields();
@@ -63,12 +64,14 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             ShardMetadata metadata,
             LoanManager loans,
             ScheduledCallEncoder scheduler,
-            RowCache rowCache) {
+            RowCache rowCache,
+            DeletionLimit deletionLimit) {
         this.rows = rows;
         this.metadata = metadata;
         this.loans = loans;
         this.scheduler = scheduler;
         this.rowCache = rowCache;
+        this.deletionLimit = deletionLimit;
         this.lendableAccesses = new LendableAccesses(loans, accessSet);
     }
 
@@ -114,6 +117,11 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     @Nullable
     CallError getDecodingFailure() {
         return decodingFailure;
+    }
+
+    /** See {@link DeletionLimit#checkWrites}. */
+    void checkWrites() {
+        deletionLimit.checkWrites(accessSet);
     }
 
     public ColdAccesses getColdAccesses() {

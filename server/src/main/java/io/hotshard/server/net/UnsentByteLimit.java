@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -19,6 +20,7 @@ public final class UnsentByteLimit {
 
     private final LongSupplier limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicBoolean hasOversizedFrame = new AtomicBoolean();
 
     public UnsentByteLimit(LongSupplier limitBytes) {
         this.limitBytes = limitBytes;
@@ -48,6 +50,7 @@ public final class UnsentByteLimit {
         private long startedWriteCount;
         private long completedWriteCount;
         private boolean checkScheduled;
+        private int oversizedFrameBytes;
 
         private Account(Channel channel) {
             this.channel = channel;
@@ -87,6 +90,25 @@ public final class UnsentByteLimit {
             if (!checkScheduled) {
                 scheduleStallCheck(getWritePosition(), 0);
             }
+        }
+
+        /**
+         * Makes the frame of write the one oversized frame of all connections, if it exceeds half of the limit and there is
+         * no other. A page of the change feed holds whole log entries, so no limit may refuse it for ever. Loop thread only.
+         */
+        public void admitIfOversized(ChannelFuture write, int frameBytes) {
+            if (frameBytes > limitBytes.getAsLong() / 2 && hasOversizedFrame.compareAndSet(false, true)) {
+                oversizedFrameBytes = frameBytes;
+                var _ = write.addListener(_ -> {
+                    oversizedFrameBytes = 0;
+                    hasOversizedFrame.set(false);
+                });
+            }
+        }
+
+        /** Returns the size of the frame that {@link #admitIfOversized} has admitted, or 0. Loop thread only. */
+        public int getOversizedFrameBytes() {
+            return oversizedFrameBytes;
         }
 
         private void scheduleStallCheck(WritePosition position, int stalledCheckCount) {

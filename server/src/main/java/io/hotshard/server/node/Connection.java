@@ -194,6 +194,7 @@ final class Connection implements ClientConnection {
             ChannelFuture write = channel.write(frame).addListener(failureListener);
             if (chargedAccount != null) {
                 chargedAccount.releaseAfterWrite(write, frame.length);
+                chargedAccount.admitIfOversized(write, frame.length);
             }
             scheduleFlush();
         }
@@ -231,7 +232,9 @@ final class Connection implements ClientConnection {
     /** Flushes early, so that a large burst is not mistaken for a receiver that has stopped reading. */
     private void relieveBacklog() {
         channel.flush();
-        if (channel.bytesBeforeWritable() > (isLimitExceeded() ? 0 : MAX_EXCESS_BYTES)) {
+        UnsentByteLimit.Account current = account;
+        long excessBytes = channel.bytesBeforeWritable() - (current == null ? 0 : current.getOversizedFrameBytes());
+        if (excessBytes > (isLimitExceeded() ? 0 : MAX_EXCESS_BYTES)) {
             closeNow();
         }
     }
