@@ -80,6 +80,9 @@ public final class FunctionRunner {
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
             }
+            if (status == Status.OK) {
+                transaction.checkWrites();
+            }
             CallError decodingFailure = transaction.getDecodingFailure();
             return decodingFailure == null ? status : refuseExecution(decodingFailure, output, replyOffset);
         } catch (Throwable thrown) {
@@ -137,6 +140,11 @@ public final class FunctionRunner {
         return catalog.hasWithdrawnConstants(table)
                 ? new CallError(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED, message)
                 : createRetryableError(message);
+    }
+
+    static CallError describeUnknownSchema(Catalog catalog, Table<?> table) {
+        return createRetryableError("a newer version of the application than version=" + catalog.getVersion()
+                + " has appended fields to a row of table " + table + ", whose nested records the call replaces");
     }
 
     private static CallError createRetryableError(String message) {
