@@ -25,8 +25,9 @@ abstract class ClusterCommand extends BaseCommand {
         getOutput().println(message);
         if (!pendingNodeIds.isEmpty()) {
             getErrorOutput()
-                    .println("Nodes " + pendingNodeIds
-                            + " are unreachable or cut off. They keep the previous state until they reconnect.");
+                    .println(
+                            "Nodes " + pendingNodeIds
+                                    + " are unreachable or cut off, or cannot write to their disks. They keep the previous state, or restart with it, until they reconnect.");
         }
         return SUCCESS;
     }

@@ -74,13 +74,13 @@ public final class Server implements AutoCloseable {
             @Nullable NodeTls tls)
             throws IOException {
         this.data = data;
-        this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.applications = applications;
         this.quarantines = new QuarantineExchange(data.getPath().resolve("quarantines.json"), cluster, config.nodeId());
         this.warmUps = new WarmUps(
                 config, applications.getEngineApplication(), tls, data.getPath().resolve("warm-up"));
         this.node = Node.startNode(
                 "node-" + config.nodeId(), config, applications.getEngineCatalog(), data, tls, warmUps::isFirstPending);
+        this.console = new ConsoleRoutes(cluster, config.nodeId(), node.getTokens()::applyState);
         this.router = new HttpRouter(config.getIdentity(), node.getTokens());
         this.tokenFetcher = new PeerTokenFetcher(node.getTokens(), applications.createStartPeers());
         this.health = new HealthRoutes(node, new AdminClient(cluster), console::getVerdict);

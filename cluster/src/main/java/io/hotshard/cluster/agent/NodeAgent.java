@@ -92,7 +92,7 @@ public final class NodeAgent {
     private boolean started;
 
     private boolean writingCache;
-    private long cachedVersion;
+    private volatile long cachedVersion;
     private long nextSampleMs;
     private long nextResourceMeasurementMs;
 
@@ -124,6 +124,11 @@ public final class NodeAgent {
 
     public ClusterState getState() {
         return state;
+    }
+
+    /** Returns the version of the state with which the node would restart. Any thread. */
+    public long getCachedVersion() {
+        return cachedVersion;
     }
 
     /** newOptions must have the same poll interval, memory and disk space. */

@@ -14,6 +14,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.transport.relay.RelayHost;
 import io.hotshard.transport.relay.RelayRouter;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,6 +36,7 @@ public final class FrameDispatcher implements PeerNetwork {
     private final RetransmissionRates retransmissionRates = new RetransmissionRates();
 
     private volatile byte[] directoryFrame = {};
+    private final AtomicLong lastRevocationNs = new AtomicLong(Long.MIN_VALUE);
 
     // These belong to the peer driver's thread.
     private int relayedCallFrameCount;
@@ -59,6 +61,15 @@ public final class FrameDispatcher implements PeerNetwork {
 
     public RelayRouter getRelay() {
         return relay;
+    }
+
+    /** See {@link ClientConnection#getLastRevocationNs}. */
+    public long getLastRevocationNs() {
+        return lastRevocationNs.get();
+    }
+
+    public void recordRevocation(long nowNs) {
+        lastRevocationNs.accumulateAndGet(nowNs, Math::max);
     }
 
     public RetransmissionRates getRetransmissionRates() {
@@ -194,7 +205,8 @@ public final class FrameDispatcher implements PeerNetwork {
 
         @Override
         public Consumer<byte[]> openConnection(Consumer<byte[]> replySender, boolean isAdministrator) {
-            RelayedConnection connection = new RelayedConnection(replySender, isAdministrator);
+            RelayedConnection connection =
+                    new RelayedConnection(replySender, isAdministrator, FrameDispatcher.this::getLastRevocationNs);
             return frame -> {
                 relayedCallFrameCount++;
                 router.routeClientFrame(connection, frame);

@@ -152,6 +152,11 @@ public final class NodeRuntime implements NodeHost {
         executeTask(() -> agent.submitCommand(command, callback));
     }
 
+    /** See {@link NodeAgent#getCachedVersion}. */
+    public long getCachedVersion() {
+        return agent.getCachedVersion();
+    }
+
     /** See {@link NodeAgent#dropHeldCommands}. onDropped runs on the agent's thread. */
     public void dropHeldCommands(Runnable onDropped) {
         executeTask(() -> {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpErrorCounts by the name of the error code, which a node of a later release can have added
  * @param release null from a release that does not report it, as are clusterVersions and settings
  * @param settings the values that node.json or the cluster gives, by key
+ * @param cachedDirectoryVersion that of the state on the node's disk, or null from a release that does not report it
  */
 public record NodeStatus(
         int nodeId,
@@ -39,7 +40,8 @@ public record NodeStatus(
         Map<String, Long> httpErrorCounts,
         @Nullable String release,
         @Nullable ClusterVersions clusterVersions,
-        @Nullable Map<String, Long> settings) {
+        @Nullable Map<String, Long> settings,
+        @Nullable Long cachedDirectoryVersion) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 
 /** Changes one of the directory's settings by compare-and-set, and waits for the nodes. Methods block. */
 public record SettingUpdater(AdminClient admin) {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Duration CONFLICT_DELAY = Duration.ofMillis(200);
+    private static final Duration CACHE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CACHE_POLL_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_CONFLICT_COUNT = 10;
 
     /** Computes the new value of a setting. After a concurrent change, it runs again with the newer state. */
@@ -21,7 +24,7 @@ public record SettingUpdater(AdminClient admin) {
         byte[] computeValue(ClusterState state) throws IOException;
     }
 
-    /** Returns once all live nodes have applied the value. The result names the other nodes. */
+    /** Returns once all live nodes have applied the value. The result names the other nodes, and those that a restart would revert. */
     public List<Integer> updateSetting(String name, Change change) throws IOException {
         long stateVersion = storeValue(name, change);
         admin.waitForState(
@@ -31,13 +34,36 @@ public record SettingUpdater(AdminClient admin) {
                 },
                 TIMEOUT);
         ClusterSurvey survey = admin.surveyCluster();
+        long deadlineNs = System.nanoTime() + CACHE_TIMEOUT.toNanos();
         return survey.status().nodes().stream()
                 .map(ClusterStatus.NodeSummary::nodeId)
                 .filter(nodeId -> {
                     NodeStatus report = survey.reportsByNodeId().get(nodeId);
-                    return report == null || report.directoryVersion() < stateVersion;
+                    return report == null
+                            || report.directoryVersion() < stateVersion
+                            || !waitUntilCached(report, stateVersion, deadlineNs);
                 })
                 .toList();
+    }
+
+    /** Returns false if the node of report has not stored stateVersion by deadlineNs, as with a full disk. */
+    private boolean waitUntilCached(NodeStatus report, long stateVersion, long deadlineNs) {
+        NodeStatus latest = report;
+        try {
+            // Another node can have used up the time, so each is asked again at least once.
+            for (int pollCount = 0;
+                    Objects.requireNonNullElse(latest.cachedDirectoryVersion(), stateVersion) < stateVersion;
+                    pollCount++) {
+                if (pollCount > 0 && System.nanoTime() - deadlineNs > 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(CACHE_POLL_INTERVAL.toNanos());
+                latest = admin.getNodeStatus(report.nodeId());
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private long storeValue(String name, Change change) throws IOException {

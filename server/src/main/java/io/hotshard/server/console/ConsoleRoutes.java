@@ -1,7 +1,10 @@
 package io.hotshard.server.console;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterSurvey;
+import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.SharedResult;
 import io.hotshard.server.admin.Verdict;
 import io.hotshard.server.http.Access;
@@ -17,9 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The read-only web console: public static files, and snapshots of the cluster that need a token. */
 public final class ConsoleRoutes {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConsoleRoutes.class);
     private static final String PATH = "/console";
     /** A paused node delays every snapshot by this much. */
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
@@ -37,13 +44,15 @@ public final class ConsoleRoutes {
 
     private final SharedResult<Snapshot> snapshots;
 
-    /** cluster must have the admin token. Its nodes only seed the first survey. */
-    public ConsoleRoutes(ClusterFile cluster, int servingNodeId) {
+    /** cluster must have the admin token. Its nodes only seed the first survey. newerStateListener gets the cluster state before each snapshot that is ahead of this node, whose tokens can be outdated. */
+    public ConsoleRoutes(ClusterFile cluster, int servingNodeId, Consumer<ClusterState> newerStateListener) {
         AdminClient admin = new AdminClient(cluster, NODE_TIMEOUT);
         SnapshotBuilder builder = new SnapshotBuilder(servingNodeId);
         // A page that polls once per interval must find the snapshot expired, despite jitter.
         this.snapshots = new SharedResult<>(
-                () -> takeSnapshot(admin, builder), () -> builder.getIntervalMs() * 9 / 10, System::nanoTime);
+                () -> takeSnapshot(admin, builder, servingNodeId, newerStateListener),
+                () -> builder.getIntervalMs() * 9 / 10,
+                System::nanoTime);
     }
 
     /** Returns the verdict that the console shows. */
@@ -77,10 +86,21 @@ public final class ConsoleRoutes {
                                 : HttpRouter.createNotFoundResponse(PATH + "/" + request.pathSuffix())));
     }
 
-    private static Snapshot takeSnapshot(AdminClient admin, SnapshotBuilder builder) {
+    private static Snapshot takeSnapshot(
+            AdminClient admin, SnapshotBuilder builder, int servingNodeId, Consumer<ClusterState> newerStateListener) {
         long timeNs = System.nanoTime();
         long timeMs = System.currentTimeMillis();
-        return builder.buildSnapshot(admin.surveyCluster(), timeNs, timeMs);
+        ClusterSurvey survey = admin.surveyCluster();
+        NodeStatus ownReport = survey.reportsByNodeId().get(servingNodeId);
+        if (survey.reportsByNodeId().values().stream()
+                .anyMatch(report -> ownReport == null || report.directoryVersion() > ownReport.directoryVersion())) {
+            try {
+                newerStateListener.accept(admin.getClusterState());
+            } catch (IOException e) {
+                LOGGER.debug("No node gave its cluster state", e);
+            }
+        }
+        return builder.buildSnapshot(survey, timeNs, timeMs);
     }
 
     private static ApiResponse createResponse(Snapshot snapshot) {

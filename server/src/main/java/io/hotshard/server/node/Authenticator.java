@@ -139,6 +139,7 @@ final class Authenticator {
                 connection.joinLimit(unsentByteLimit);
                 // The filter denies the bulk calls of an export token.
                 connection.setAdministrator(token.allowsExports());
+                connection.watchRevocations(dispatcher::getLastRevocationNs);
                 FrameFilter filter =
                         token.allowsAllCalls() ? null : new FrameFilter(token, catalogSupplier, connection::sendFrame);
                 directoryPublisher.addSubscriber(connection);

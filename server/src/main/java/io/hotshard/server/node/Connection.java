@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class Connection implements ClientConnection {
 
     private volatile boolean closing;
     private volatile boolean administrator;
+    private volatile LongSupplier lastRevocationNs = () -> Long.MIN_VALUE;
 
     Connection(SocketChannel channel, NodeLoop loop) {
         this.channel = channel;
@@ -124,6 +126,15 @@ final class Connection implements ClientConnection {
     /** A client that exceeds its credit, or does not read its replies, gets no more calls accepted. Loop thread only. */
     void updateReading() {
         channel.config().setAutoRead(channel.isWritable() && !readingPaused.get());
+    }
+
+    void watchRevocations(LongSupplier source) {
+        lastRevocationNs = source;
+    }
+
+    @Override
+    public long getLastRevocationNs() {
+        return lastRevocationNs.getAsLong();
     }
 
     void setAdministrator(boolean value) {

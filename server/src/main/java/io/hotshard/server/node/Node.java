@@ -362,7 +362,8 @@ public final class Node implements AutoCloseable {
                 httpCallMonitor.getCounts(),
                 ReleaseName.CURRENT,
                 peers.getProcess().getVersions(),
-                platform.getConfig().settings());
+                platform.getConfig().settings(),
+                runtime.getCachedVersion());
     }
 
     /** Only a leader has followers. */

@@ -1,10 +1,13 @@
 package io.hotshard.server.node;
 
+import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.node.NodeRuntime;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.server.access.TokenAuthority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +36,19 @@ final class TokenListEnforcer implements TokenAuthority.ChangeListener {
         cancellers.add(canceller);
     }
 
-    /** Runs action once all earlier changes are enforced. */
+    /** Runs action once all earlier changes are enforced, also by the leaders that hold waiting calls. */
     synchronized void runAfterEnforcement(Runnable action) {
-        var _ = lastEnforcement.thenRun(action);
+        var _ = lastEnforcement.thenRun(() -> {
+            long delayNs = runtime.getDispatcher().getLastRevocationNs() == Long.MIN_VALUE ? 0 : getRemainingGraceNs();
+            var _ = loops.getPeerLoop().getEventLoop().schedule(action, delayNs, TimeUnit.NANOSECONDS);
+        });
     }
 
     @Override
     public synchronized void handleChange(TokenAuthority.EncodedList list, boolean canRevokeSecrets) {
+        if (canRevokeSecrets) {
+            recordRevocation();
+        }
         Runnable announcement = () -> {
             tokens.markEnforced(list);
             peers.announceTokenList();
@@ -52,10 +61,22 @@ final class TokenListEnforcer implements TokenAuthority.ChangeListener {
                         .thenCompose(_ -> startStep(runtime::dropHeldCommands, () -> {}))
                         // The announcement is on the peer loop, ahead of the first frame of a new relay session.
                         .thenCompose(_ -> startStep(runtime.getDispatcher().getRelay()::closeSessions, () -> {
+                            // Calls can have arrived until their connections closed.
+                            recordRevocation();
                             peers.dropPendingFrames();
                             announcement.run();
                         }))
                 : lastEnforcement.thenRunAsync(announcement, loops.getPeerLoop());
+    }
+
+    private void recordRevocation() {
+        runtime.getDispatcher().recordRevocation(SystemClock.INSTANCE.getMonotonicNs());
+    }
+
+    private long getRemainingGraceNs() {
+        return runtime.getDispatcher().getLastRevocationNs()
+                + ClientConnection.REVOCATION_GRACE_NS
+                - SystemClock.INSTANCE.getMonotonicNs();
     }
 
     /** The tasks that close the connections of revoked secrets precede these. */
