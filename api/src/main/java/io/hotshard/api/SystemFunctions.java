@@ -42,7 +42,7 @@ public final class SystemFunctions {
     }
 
     /**
-     * Rows to write in their order. The home partition is that of the first.
+     * Rows to write in their order. The home partition is that of the first. A batch without rows only advances the shard's IDs.
      *
      * @param rows {@code { partitionId:signedVar firstKey:signedVar secondKey:signedVar length:var value }*}
      */

@@ -4,6 +4,7 @@ import io.hotshard.api.SystemFunctions.ConflictPolicy;
 import io.hotshard.api.SystemFunctions.RowCounts;
 import io.hotshard.api.Table;
 import io.hotshard.cli.importing.CsvSource;
+import io.hotshard.cli.importing.FileFormat;
 import io.hotshard.cli.importing.JsonLinesSource;
 import io.hotshard.cli.importing.RowSource;
 import io.hotshard.cli.importing.TableImport;
@@ -38,11 +39,6 @@ final class ImportCommand extends BaseCommand {
 
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
 
-    enum Format {
-        JSONL,
-        CSV
-    }
-
     @Mixin
     private ClusterFileOption clusterOption;
 
@@ -54,9 +50,11 @@ final class ImportCommand extends BaseCommand {
 
     @Option(
             names = "--format",
-            paramLabel = "jsonl|csv",
-            description = "Default: csv if FILE ends in .csv or .tsv, and otherwise jsonl.")
-    private @Nullable Format format;
+            paramLabel = "jsonl|csv|tsv|postgresql",
+            description =
+                    "csv has quoting, postgresql has the escapes of COPY, and tsv has neither. Default: jsonl, or for a FILE that ends in .csv or .tsv,"
+                            + " csv if no other format would give other values.")
+    private @Nullable FileFormat format;
 
     @Option(
             names = "--on-conflict",
@@ -78,7 +76,7 @@ final class ImportCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        boolean isCsv = format == null ? fileName.matches("(?is).*\\.[ct]sv") : format == Format.CSV;
+        boolean isCsv = format == null ? fileName.matches("(?is).*\\.[ct]sv") : format != FileFormat.JSONL;
         if (!isCsv && !encoding.equals(StandardCharsets.UTF_8)) {
             throw createUsageError(
                     "--encoding=" + encoding + " needs --format=csv, because JSON Lines is always UTF-8");
@@ -86,7 +84,7 @@ final class ImportCommand extends BaseCommand {
         ClusterFile cluster = clusterOption.readFile();
         try (InputStream input = fileName.equals("-") ? System.in : new FileInputStream(fileName)) {
             Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
-            RowSource source = isCsv ? new CsvSource(input, encoding, table) : new JsonLinesSource(input);
+            RowSource source = isCsv ? new CsvSource(input, encoding, table, format) : new JsonLinesSource(input);
             try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken(), CLIENT_OPTIONS)) {
                 runImport(new TableImport(client, table, onConflict), source);
             }

@@ -11,7 +11,6 @@ import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus;
-import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.CreateEventRequest;
 import io.hotshard.ticketing.Functions;
@@ -39,8 +38,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,7 +65,7 @@ final class OrderSyncExampleTest {
                 TestCluster cluster = new TestCluster(directory.resolve("cluster"), 3, Transport.PLAINTEXT, Map.of())
                         .startAllNodes();
                 HotshardClient client = cluster.connectClient()) {
-            String jdbcUrl = startPostgres(processes);
+            String jdbcUrl = PostgresqlServer.startServer(processes, databaseDirectory);
             List<String> arguments = List.of(
                     EXAMPLE.resolve("OrderSync.java").toString(),
                     directory.resolve("cluster/cluster.json").toString(),
@@ -157,45 +154,6 @@ final class OrderSyncExampleTest {
                 });
         server.start();
         return server;
-    }
-
-    /** Returns the JDBC URL. PostgreSQL refuses to run as root. */
-    private String startPostgres(CommandProcesses processes) throws Exception {
-        Path[] debianDirectories = IntStream.range(13, 30)
-                .mapToObj(version -> Path.of("/usr/lib/postgresql/" + version + "/bin"))
-                .toArray(Path[]::new);
-        Path initdb = CommandProcesses.findProgram("initdb", debianDirectories);
-        List<String> prefix = List.of();
-        if (System.getProperty("user.name").equals("root")) {
-            Files.setOwner(
-                    databaseDirectory,
-                    databaseDirectory
-                            .getFileSystem()
-                            .getUserPrincipalLookupService()
-                            .lookupPrincipalByName("postgres"));
-            prefix = List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups");
-        }
-        String data = databaseDirectory.toString();
-        int port = LoopbackPorts.findFreeBasePort(1);
-        Stream<String> creation = Stream.of(initdb.toString(), "--no-sync", "--auth=trust", "--username=tester", data);
-        processes
-                .startProgram(Stream.concat(prefix.stream(), creation).toList())
-                .awaitExit(0);
-        Stream<String> start = Stream.of(
-                initdb.resolveSibling("postgres").toString(),
-                "-F",
-                "-D",
-                data,
-                "-k",
-                data,
-                "-h",
-                "127.0.0.1",
-                "-p",
-                String.valueOf(port));
-        Child server =
-                processes.startProgram(Stream.concat(prefix.stream(), start).toList());
-        waitUntil("PostgreSQL has started", () -> server.readErrors().contains("ready to accept connections"));
-        return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=tester";
     }
 
     private static void waitForCopy(HotshardClient client, String jdbcUrl) throws Exception {

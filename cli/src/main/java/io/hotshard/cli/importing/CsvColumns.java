@@ -36,8 +36,11 @@ final class CsvColumns {
 
     private final List<Column> columns = new ArrayList<>();
     private final Charset encoding;
+    /** Whether a null cell is NULL, and cannot be an empty string. */
+    private final boolean hasExplicitNulls;
 
-    CsvColumns(Table<?> table, Row header, Charset encoding) {
+    CsvColumns(Table<?> table, Row header, Charset encoding, boolean hasExplicitNulls) {
+        this.hasExplicitNulls = hasExplicitNulls;
         this.encoding = encoding;
         List<ValueSchema> fields =
                 ValueSchema.describeRecord(table.getRowType()).children();
@@ -87,10 +90,16 @@ final class CsvColumns {
         return fields.stream().map(ValueSchema::name).toList();
     }
 
+    /** Returns null if the header has no name at columnIndex. */
+    @Nullable
+    ValueSchema findField(int columnIndex) {
+        return columnIndex < columns.size() ? columns.get(columnIndex).field() : null;
+    }
+
     byte[] formatJson(Row row) {
         StringBuilder json = new StringBuilder(256).append('{');
         for (int index = 0; index < Math.max(columns.size(), row.cells().size()); index++) {
-            ValueSchema field = index < columns.size() ? columns.get(index).field() : null;
+            ValueSchema field = findField(index);
             String cell = index < row.cells().size() ? row.cells().get(index) : null;
             if (field == null) {
                 if (cell != null && !cell.isBlank()) {
@@ -103,7 +112,8 @@ final class CsvColumns {
                 json.append(json.length() > 1 ? ",\"" : "\"")
                         .append(field.name())
                         .append("\":")
-                        .append(formatCell(field, columns.get(index).isKey(), cell));
+                        .append(formatCell(
+                                field, hasExplicitNulls || columns.get(index).isKey(), cell));
             }
         }
         return json.append('}').toString().getBytes(StandardCharsets.UTF_8);
@@ -118,11 +128,11 @@ final class CsvColumns {
         }
     }
 
-    private static String formatCell(ValueSchema field, boolean isKey, @Nullable String cell) {
+    private static String formatCell(ValueSchema field, boolean keepsNull, @Nullable String cell) {
         String text = cell == null ? "" : cell.strip();
         return switch (field.kind()) {
             // A spreadsheet writes an empty string as PostgreSQL writes NULL.
-            case STRING -> cell != null ? quoteText(cell) : field.optional() || isKey ? "null" : "\"\"";
+            case STRING -> cell != null ? quoteText(cell) : field.optional() || keepsNull ? "null" : "\"\"";
             case BYTE_ARRAY -> cell == null ? "null" : formatBytes(text);
             case BOOLEAN -> text.isEmpty() ? "null" : formatBoolean(text);
             case INT, LONG -> text.isEmpty() ? "null" : field.opaqueId() ? quoteText(text) : formatInteger(text);

@@ -2,8 +2,6 @@ package io.hotshard.cli.importing;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ValueType.Kind;
@@ -17,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Splits CSV with a header into cells, and skips rows whose cells are all empty. */
+/** Splits delimited text with a header into cells, and skips rows whose cells are all empty. */
 public final class CsvSource implements RowSource {
     /** Replaces undecodable bytes, so that the error can name their cell. No decoder produces an unpaired surrogate. */
     static final String MALFORMED_INPUT_MARKER = "\uDC00";
@@ -27,13 +25,18 @@ public final class CsvSource implements RowSource {
     private static final String DELIMITERS = ",;\t|";
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
-    /** An empty cell without quotes is null. */
-    record Row(long lineNumber, List<@Nullable String> cells) {}
+    /** An empty cell without quotes is null, except in PostgreSQL's text format. firstQuotedIndex is -1 if no cell is quoted. */
+    record Row(long lineNumber, List<@Nullable String> cells, int firstQuotedIndex) {}
 
     /** If isPadded, a space follows it in the header, so the spaces around unquoted cells are not data. */
     private record Delimiter(char character, boolean isPadded) {}
 
-    private final CsvParser parser;
+    private final QuoteReportingParser parser;
+    private final Delimiter delimiter;
+    private final boolean hasEscapes;
+    /** Null if the format is declared. */
+    private final @Nullable AmbiguityCheck ambiguityCheck;
+
     private final CsvColumns columns;
     /** Whether a blank cell is a valid partition ID, so that a row of them can be data. */
     private final boolean allowsBlankId;
@@ -41,8 +44,9 @@ public final class CsvSource implements RowSource {
     private @Nullable LineException deferredError;
     private int chunkChars;
 
-    /** Reads the header. Throws {@link LineException} if it does not fit table. */
-    public CsvSource(InputStream input, Charset encoding, Table<?> table) throws IOException {
+    /** Reads the header. Throws {@link LineException} if it does not fit table. Without a format, the input is CSV if that is unambiguous. */
+    public CsvSource(InputStream input, Charset encoding, Table<?> table, @Nullable FileFormat format)
+            throws IOException {
         BufferedReader reader = new BufferedReader(new InputStreamReader(
                 input,
                 encoding.newDecoder()
@@ -53,18 +57,17 @@ public final class CsvSource implements RowSource {
         if (reader.read() != BYTE_ORDER_MARK) {
             reader.reset();
         }
-        Delimiter delimiter = findDelimiter(reader);
-        parser = CsvFactory.builder()
-                .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
-                .configure(CsvParser.Feature.TRIM_SPACES, delimiter.isPadded())
-                .build()
-                .createParser(reader);
-        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter.character()));
+        delimiter = findDelimiter(reader);
+        hasEscapes = format == FileFormat.POSTGRESQL;
+        parser = QuoteReportingParser.createParser(reader, delimiter.isPadded());
+        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter.character());
+        parser.setSchema(format == null || format == FileFormat.CSV ? schema : schema.withoutQuoteChar());
         Row header = readRow(false);
         if (header == null) {
             throw new LineException(1, "the CSV input has no header");
         }
-        columns = new CsvColumns(table, header, encoding);
+        columns = new CsvColumns(table, header, encoding, hasEscapes);
+        ambiguityCheck = format == null ? new AmbiguityCheck(columns, header, delimiter.character()) : null;
         Kind idKind = table.getKeyLayout().getComponents().getFirst().type().kind();
         allowsBlankId = idKind == Kind.STRING || idKind == Kind.BYTE_ARRAY;
     }
@@ -98,6 +101,9 @@ public final class CsvSource implements RowSource {
                 if (row == null) {
                     break;
                 }
+                if (ambiguityCheck != null) {
+                    ambiguityCheck.checkRow(row);
+                }
                 rows.add(row);
             }
         } catch (LineException e) {
@@ -116,12 +122,17 @@ public final class CsvSource implements RowSource {
         while (parser.nextToken() == JsonToken.START_ARRAY) {
             long lineNumber = parser.currentLocation().getLineNr();
             List<@Nullable String> cells = new ArrayList<>();
-            boolean hasValue = false;
+            // An empty line is the empty string of a table whose only column is its ID.
+            boolean hasValue = hasEscapes && keepsBlankRows;
+            int firstQuotedIndex = -1;
             try {
                 for (JsonToken token = parser.nextToken();
                         token != null && token != JsonToken.END_ARRAY;
                         token = parser.nextToken()) {
                     String cell = token == JsonToken.VALUE_NULL ? null : parser.getText();
+                    if (firstQuotedIndex < 0 && cell != null && parser.isCellQuoted()) {
+                        firstQuotedIndex = cells.size();
+                    }
                     cells.add(cell);
                     hasValue |= cell != null && (keepsBlankRows || !cell.isBlank());
                     chunkChars += cell == null ? 1 : cell.length() + 1;
@@ -130,7 +141,10 @@ public final class CsvSource implements RowSource {
                 throw new LineException(lineNumber, cells.size(), "malformed CSV: " + e.getOriginalMessage());
             }
             if (hasValue) {
-                return new Row(lineNumber, cells);
+                return new Row(
+                        lineNumber,
+                        hasEscapes ? PostgresqlText.decodeCells(lineNumber, cells, delimiter.character()) : cells,
+                        firstQuotedIndex);
             }
         }
         return null;

@@ -41,6 +41,7 @@ public final class TableImport {
 
     /** Blocks until all rows are committed. For an invalid line, it throws {@link LineException} once all earlier rows are. */
     public void importRows(RowSource source) throws IOException, InterruptedException {
+        sender.advanceTransactionIds();
         Queue<CompletableFuture<EncodedChunk>> pendingChunks = new ArrayDeque<>();
         try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
             boolean hasMoreInput = true;

@@ -96,13 +96,47 @@ final class RowSourceTest {
     }
 
     @Test
+    void readsQuotesAndBackslashesAsTheDeclaredFormatDoes() throws IOException {
+        String text = "fanId\tcode\tname\n1\t\"a\"\tb\\n\n";
+
+        assertEquals(List.of(formatRow("a", "b\\\\n")), readRows(openText(text, FileFormat.CSV)));
+        assertEquals(List.of(formatRow("\\\"a\\\"", "b\\\\n")), readRows(openText(text, FileFormat.TSV)));
+        assertEquals(List.of(formatRow("\\\"a\\\"", "b\\n")), readRows(openText(text, FileFormat.POSTGRESQL)));
+        assertError("line 2: name is required", () -> readRows(openText(HEADER + "1,a,\\N", FileFormat.POSTGRESQL)));
+        assertError(
+                "line 2, column 3: a backslash", () -> readRows(openText(HEADER + "1,a,\\q", FileFormat.POSTGRESQL)));
+    }
+
+    @Test
+    void refusesRowsWhoseValuesDependOnAnUndeclaredFormat() {
+        String header = "fanId\tcode\tname\tnote\n1\ta\tb\tc\n";
+        Map.of(
+                        header + "2\ta\t\"The Dome\tc\n3\ta\tClub 12\"\tc\n", "line 3, column 3: a leading quote",
+                        header + "2\ta\t\"The Dome\"\tc\n", "line 3, column 3: a leading quote",
+                        header + "2\ta\tb\t\\N\n", "line 3, column 4: a backslash",
+                        header + "2\ta\tb\\nc\td\n", "line 3, column 3: a backslash",
+                        header + "2\ta\tb\t\n", "line 3, column 4: an empty cell",
+                        header + "2\ta\tC:\\data\tc\n3\t\"a\tb\tc\n4\ta\"\tb\tc\n", "line 4, column 2: a leading quote",
+                        HEADER + "1,a,\"The Dome\n2,a,Club 12\"\n", "line 2, column 3: a leading quote",
+                        HEADER + "1,a,b\\,\n", "line 2, column 3: a backslash")
+                .forEach((text, expected) -> assertError(expected, () -> readRows(openText(text, null))));
+    }
+
+    @Test
+    void acceptsRowsOnceTheFileCanOnlyBeCsv() throws IOException {
+        String text = "fanId\tcode\tname\n1\ta\t\"b\nc\"\n1\t\"a\"\t\\N\n";
+
+        assertEquals(List.of(formatRow("a", "b\\nc"), formatRow("a", "\\\\N")), readRows(openText(text, null)));
+    }
+
+    @Test
     void keepsARowWhoseStringIdIsBlank() throws IOException {
         record Word(@PartitionId String word) {}
         Table<Word> table = Table.define(2, "words", PartitionKind.define("word"), Word.class);
         byte[] csv = "word\n\"\"\n\n \n".getBytes(UTF_8);
         List<String> rows = new ArrayList<>();
 
-        new CsvSource(new ByteArrayInputStream(csv), UTF_8, table)
+        new CsvSource(new ByteArrayInputStream(csv), UTF_8, table, null)
                 .readChunk()
                 .convertRows((_, json) -> rows.add(new String(json, UTF_8)));
 
@@ -126,7 +160,15 @@ final class RowSourceTest {
     }
 
     private static RowSource openCsv(byte[] bytes, Charset encoding) throws IOException {
-        return new CsvSource(new ByteArrayInputStream(bytes), encoding, TICKETS);
+        return new CsvSource(new ByteArrayInputStream(bytes), encoding, TICKETS, null);
+    }
+
+    private static RowSource openText(String text, @Nullable FileFormat format) throws IOException {
+        return new CsvSource(new ByteArrayInputStream(text.getBytes(UTF_8)), UTF_8, TICKETS, format);
+    }
+
+    private static String formatRow(String code, String name) {
+        return "{\"fanId\":1,\"code\":\"%s\",\"name\":\"%s\"}".formatted(code, name);
     }
 
     private static RowSource openJsonLines(String text) {

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.rows.RowStore;
+import java.time.Duration;
 import java.time.Instant;
 
 /**
@@ -22,6 +23,9 @@ final class IdCounter {
 
     /** What an executor can allocate in a second, and so after its last report to a witness. */
     private static final long MAX_UNREPORTED_ID_COUNT = 1000 * MAX_IDS_PER_MILLI;
+
+    /** How far the clocks of an import's source can have been ahead. A larger key is no ID, and must not use up the epoch. */
+    private static final long MAX_IMPORTED_LEAD_MS = Duration.ofDays(366).toMillis();
 
     /**
      * The row at {@link MetadataRows#ID_ORIGIN_KEY}. That of system schema 2 has only the first field, and that of schema 3 two.
@@ -123,6 +127,22 @@ final class IdCounter {
         }
         raiseLastId(IdEpochs.createId(getEpoch(), computeClockCounter()));
         startMinEpoch();
+    }
+
+    /**
+     * Skips the IDs that any cluster with correct clocks has allocated in this epoch, since all have the same origin. A later epoch
+     * starts at the clock's counter too.
+     */
+    void skipIdsOfOtherClusters() {
+        raiseLastId(IdEpochs.createId(getEpoch(), computeClockCounter()));
+    }
+
+    /** Continues above key, if that can be an ID of a cluster whose clocks were ahead. */
+    void skipImportedKey(long key) {
+        long maxCounter = computeClockCounter() + (MAX_IMPORTED_LEAD_MS - shiftMs) * MAX_IDS_PER_MILLI;
+        if (key > lastId && key <= IdEpochs.createId(getEpoch(), Math.clamp(maxCounter, 0, MAX_CLOCK_COUNTER))) {
+            setLastId(key);
+        }
     }
 
     /** Continues above every ID that a lost history can have allocated in the epoch of lostId. */

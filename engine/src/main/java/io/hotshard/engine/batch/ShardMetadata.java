@@ -278,6 +278,16 @@ public final class ShardMetadata {
         ids.raiseLastId(minLastId);
     }
 
+    /** See {@link IdCounter#skipIdsOfOtherClusters}. */
+    public void skipIdsOfOtherClusters() {
+        ids.skipIdsOfOtherClusters();
+    }
+
+    /** See {@link IdCounter#skipImportedKey}. */
+    public void skipImportedKey(long key) {
+        ids.skipImportedKey(key);
+    }
+
     /** Continues in a later epoch than that of lostId, which is the last ID of a lost history that another node knows. */
     public void skipLostIds(long lostId) {
         ids.skipLostIds(lostId);

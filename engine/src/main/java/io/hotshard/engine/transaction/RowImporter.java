@@ -11,6 +11,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.OriginalKeys;
 import io.hotshard.api.codec.RowCodec;
+import io.hotshard.engine.batch.ShardMetadata;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowImporter {
     private final Transaction transaction;
+    private final ShardMetadata metadata;
     private final Table<?> table;
     private final RowBatch batch;
     private final ByteReader value = new ByteReader();
@@ -31,19 +33,24 @@ final class RowImporter {
     private int identicalCount;
     private int skippedCount;
 
-    RowImporter(Transaction transaction, Table<?> table, RowBatch batch) {
+    RowImporter(Transaction transaction, ShardMetadata metadata, Table<?> table, RowBatch batch) {
+        this.metadata = metadata;
         this.transaction = transaction;
         this.table = table;
         this.batch = batch;
     }
 
     ImportResult importRows() {
+        metadata.skipIdsOfOtherClusters();
         ByteReader rows = new ByteReader(batch.rows());
         Conflict conflict = null;
         for (int index = 0; rows.hasRemaining() && conflict == null && !transaction.hasMissingRows(); index++) {
             long partitionId = rows.readSignedVarLong();
             long firstKey = rows.readSignedVarLong();
             long secondKey = rows.readSignedVarLong();
+            metadata.skipImportedKey(partitionId);
+            metadata.skipImportedKey(firstKey);
+            metadata.skipImportedKey(secondKey);
             int length = rows.readLength();
             value.wrap(batch.rows(), rows.skipBytes(length), length);
             if (index == 0 || transaction.isRowPresent(table, partitionId, firstKey, secondKey)) {

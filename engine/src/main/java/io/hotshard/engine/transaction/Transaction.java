@@ -417,7 +417,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         if (table == null) {
             throw new InvalidArgumentException("no table has tableId=" + batch.tableId());
         }
-        return new RowImporter(this, table, batch).importRows();
+        return new RowImporter(this, metadata, table, batch).importRows();
     }
 
     @Override

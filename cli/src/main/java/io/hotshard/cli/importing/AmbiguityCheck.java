@@ -1,0 +1,96 @@
+package io.hotshard.cli.importing;
+
+import io.hotshard.api.codec.ValueType.Kind;
+import io.hotshard.api.schema.ValueSchema;
+import io.hotshard.cli.importing.CsvSource.Row;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the rows of a file without a declared format that have other values in CSV than in TSV or PostgreSQL's text format,
+ * unless the rows so far have excluded that format. A file's name does not tell which of them it has.
+ */
+final class AmbiguityCheck {
+    private final CsvColumns columns;
+    private final int columnCount;
+    private final char delimiter;
+    private boolean isKnownCsv;
+    private boolean canBePostgresqlText = true;
+
+    AmbiguityCheck(CsvColumns columns, Row header, char delimiter) {
+        this.columns = columns;
+        this.columnCount = header.cells().size();
+        this.delimiter = delimiter;
+        this.isKnownCsv = header.firstQuotedIndex() >= 0;
+    }
+
+    /** row was parsed as CSV. Throws {@link LineException}. */
+    void checkRow(Row row) {
+        if (isKnownCsv) {
+            return;
+        }
+        if (row.firstQuotedIndex() >= 0) {
+            checkQuotes(row);
+        } else if (canBePostgresqlText) {
+            checkEscapes(row);
+        }
+    }
+
+    /** Only tab-separated files are commonly written without quoting, but in any file a stray quote can join rows. */
+    private void checkQuotes(Row row) {
+        String text = row.cells().stream()
+                .map(cell -> Objects.requireNonNullElse(cell, ""))
+                .collect(Collectors.joining(String.valueOf(delimiter)));
+        List<String> lines = text.lines().toList();
+        boolean isValidWithoutQuoting = lines.stream()
+                .allMatch(
+                        line -> line.chars().filter(other -> other == delimiter).count() == columnCount - 1);
+        if (isValidWithoutQuoting && (delimiter == '\t' || lines.size() > 1)) {
+            throw createError(row, row.firstQuotedIndex(), "a leading quote is text in other formats than CSV");
+        }
+        isKnownCsv = true;
+    }
+
+    private void checkEscapes(Row row) {
+        int escapeIndex = -1;
+        int emptyStringIndex = -1;
+        for (int index = row.cells().size() - 1; index >= 0; index--) {
+            String cell = row.cells().get(index);
+            ValueSchema field = columns.findField(index);
+            if (cell != null) {
+                escapeIndex = cell.indexOf('\\') >= 0 ? index : escapeIndex;
+            } else if (field != null && field.kind() != Kind.STRING) {
+                canBePostgresqlText = false;
+            } else if (field != null && field.optional() && delimiter == '\t') {
+                emptyStringIndex = index;
+            }
+        }
+        canBePostgresqlText &= escapeIndex < 0 || isValidPostgresqlText(row);
+        if (canBePostgresqlText && escapeIndex >= 0) {
+            throw createError(row, escapeIndex, "a backslash starts an escape only in PostgreSQL's text format");
+        } else if (canBePostgresqlText && emptyStringIndex >= 0) {
+            throw createError(
+                    row, emptyStringIndex, "an empty cell is null, but an empty string in PostgreSQL's text format");
+        }
+    }
+
+    private boolean isValidPostgresqlText(Row row) {
+        try {
+            List<@Nullable String> cells = PostgresqlText.decodeCells(row.lineNumber(), row.cells(), delimiter);
+            return cells.size() == columnCount;
+        } catch (LineException _) {
+            return false;
+        }
+    }
+
+    private static LineException createError(Row row, int columnIndex, String ambiguity) {
+        return new LineException(
+                row.lineNumber(),
+                columnIndex,
+                ambiguity
+                        + "; pass --format csv for a file with quoting, as spreadsheets write it, --format postgresql for"
+                        + " the default output of COPY, or --format tsv for a file without quoting or escapes");
+    }
+}
