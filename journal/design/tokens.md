@@ -32,7 +32,7 @@ of `recover` showed that a young cluster with a dead node has neither, so an int
 
 Nodes used the two tokens of `init` among themselves. They now derive two others from the node secret and those tokens, so the node secret alone still opens no route.
 
-**Limit.** A node that is restored from a copy, or whose cached state is damaged, accepts its older tokens until it reaches a peer.
+A node that is restored from a copy accepts its older tokens until it reaches a peer, but [no other node accepts what it forwards](../bugs/access/outdated-token-list.md).
 
 ## Under load
 
