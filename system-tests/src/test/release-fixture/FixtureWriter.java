@@ -35,6 +35,16 @@ public record FixtureWriter(String launcher, int basePort, Path workDirectory, P
                     "wrong-time-from-init", (cluster, archive) -> new WrongTimeFixture(cluster).writeInitArchive(archive));
             writeArchive(
                     "wrong-time-from-move", (cluster, archive) -> new WrongTimeFixture(cluster).writeMoveArchive(archive));
+        } else if (ReleaseCluster.RELEASE.equals("bff32d59")) {
+            writeArchive("version-1", (cluster, archive) -> {
+                cluster.removeInitialVersion();
+                new TicketingFixture(cluster).writeArchive(archive);
+            });
+            writeArchive(
+                    "consumers",
+                    (cluster, archive) -> new ConsumerFixture(cluster).writeArchive(archive),
+                    ConsumerFixture.INIT_OPTIONS);
+            writeArchive("recovered", (cluster, archive) -> new RecoveredFixture(cluster).writeArchive(archive));
         } else if (!ReleaseCluster.IS_FIRST_RELEASE) {
             writeVersionArchives();
             writeArchive("recovered", (cluster, archive) -> new RecoveredFixture(cluster).writeArchive(archive));

@@ -6,6 +6,7 @@ import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,9 @@ final class ReleaseCluster implements AutoCloseable {
         command.add("--hosts=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(basePort, basePort + 2, basePort + 4));
         Stream.concat(SETTINGS.stream().map("--set="::concat), Stream.of(initOptions))
                 .forEach(command::add);
+        if (RELEASE.equals("bff32d59")) {
+            command.add("--set=faultInjection=1");
+        }
         runCommand(command);
         file = ClusterFile.readFile(directory.resolve("cluster.json"));
         admin = new AdminClient(file);
@@ -91,6 +95,43 @@ final class ReleaseCluster implements AutoCloseable {
                 commandName,
                 "--cluster=" + directory.resolve("cluster.json"),
                 "--directory=" + backupDirectory));
+    }
+
+    /** Returns the standard output of a command that takes the cluster file. */
+    String readOutput(String... arguments) throws Exception {
+        Process process = startCommand(arguments);
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.waitFor() != 0) {
+            throw new IOException(List.of(arguments) + " failed");
+        }
+        return output;
+    }
+
+    Process startCommand(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(launcher));
+        command.addAll(List.of(arguments));
+        command.add("--cluster=" + directory.resolve("cluster.json"));
+        return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    }
+
+    /** Returns a cursor from which a whole snapshot of table follows. */
+    String readSnapshotCursor(String table) throws IOException {
+        String body = "{\"tables\": [\"" + table + "\"], \"snapshotCursorOnly\": true}";
+        byte[] response = new NodeHttpClient(file, file.adminToken(), TIMEOUT)
+                .sendPostOnce(file.getNode(0), "/v1/admin/changes", Map.of(), body)
+                .requireOk()
+                .body();
+        return MAPPER.readTree(response).required("cursor").asText();
+    }
+
+    /** Makes the nodes start at cluster version 1, as those of an earlier release do until an upgrade is finalized. */
+    void removeInitialVersion() throws IOException {
+        for (ClusterFile.Node node : file.nodes()) {
+            Path configFile = directory.resolve("node-" + node.id() + "/node.json");
+            ObjectNode config = (ObjectNode) MAPPER.readTree(configFile.toFile());
+            config.withObjectProperty("cluster").remove("initialVersion");
+            MAPPER.writeValue(configFile.toFile(), config);
+        }
     }
 
     void signalNode(int nodeId, String signalName) throws Exception {

@@ -29,14 +29,12 @@ final class TicketingFixture extends Fixture {
             purchaseSeats(eventId, FAN_COUNT);
         }
         for (int fanId = 0; fanId < FAN_COUNT; fanId++) {
-            String transfer = "{'fromFanId': %d, 'toFanId': %d, 'amountCents': 7, 'home': '%s'}";
-            recordCall("retries", "transferFunds", transfer, fanId, (fanId + 7) % FAN_COUNT, "RECIPIENT");
-            recordCall("retries", "transferFunds", transfer, fanId, (fanId + 11) % FAN_COUNT, "SENDER");
+            recordCall("retries", "transferFunds", formatTransfer(7, "'RECIPIENT'"), fanId, (fanId + 7) % FAN_COUNT);
+            recordCall("retries", "transferFunds", formatTransfer(7, "'SENDER'"), fanId, (fanId + 11) % FAN_COUNT);
         }
         for (int fanId = 0; fanId < FAN_COUNT; fanId += 4) {
             for (String home : List.of("null", "'SENDER'", "'RECIPIENT'")) {
-                String transfer = "{'fromFanId': %d, 'toFanId': %d, 'amountCents': 9, 'home': " + home + "}";
-                recordJavaCall(null, "transferFunds", transfer, fanId, fanId + 1);
+                recordJavaCall(null, "transferFunds", formatTransfer(9, home), fanId, fanId + 1);
             }
         }
         isolatePartition("event:42");
@@ -95,6 +93,12 @@ final class TicketingFixture extends Fixture {
         for (Order order : orders) {
             recordCall("readsAfterWrites", "getOrder", ORDER, order.eventId(), order.orderId());
         }
+    }
+
+    /** The argument home exists until release 0.3.0. */
+    private static String formatTransfer(int amountCents, String home) {
+        String homeField = ReleaseCluster.RELEASE.equals("bff32d59") ? "" : ", 'home': " + home;
+        return "{'fromFanId': %d, 'toFanId': %d, 'amountCents': " + amountCents + homeField + "}";
     }
 
     private void purchaseSeats(int eventId, int orderCount) throws IOException {

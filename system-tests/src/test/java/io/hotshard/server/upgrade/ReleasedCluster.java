@@ -26,7 +26,7 @@ import java.util.zip.ZipInputStream;
  * @param isolatedPartition null if there is none
  * @param shardIds by partition
  */
-record ReleasedCluster(
+public record ReleasedCluster(
         List<Call> retries,
         List<JavaCall> javaRetries,
         List<Call> scheduledReads,
@@ -53,7 +53,7 @@ record ReleasedCluster(
      * Unpacks the nodes' configuration and data, and any backup, into directory. Only the ports are changed, to free
      * ones. name starts with the release, as in "b3c411d/ticketing".
      */
-    static ReleasedCluster unpackArchive(String name, Path directory) throws IOException {
+    public static ReleasedCluster unpackArchive(String name, Path directory) throws IOException {
         try (ZipInputStream archive =
                 new ZipInputStream(ReleasedCluster.class.getResourceAsStream("/releases/" + name + ".zip"))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {

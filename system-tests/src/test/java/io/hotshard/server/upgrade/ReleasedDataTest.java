@@ -48,6 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  *   <li>replaced-jar has results of two configured jars, and never had a deploy. In partly-replaced-jar, one node still
  *       has the first jar.
  *   <li>multi-release runs the base classes of a deployed multi-release jar.
+ *   <li>version-1 is like ticketing, at cluster version 1. The others of bff32d59 have version 2.
  *   <li>recovered has a shard that lost transactions and was resumed by recover.
  * </ul>
  */
@@ -71,7 +72,11 @@ class ReleasedDataTest {
                 "b781a51f/replaced-jar",
                 "b781a51f/partly-replaced-jar",
                 "b781a51f/multi-release",
-                "b781a51f/recovered"
+                "b781a51f/recovered",
+"bff32d59/ticketing",
+"bff32d59/deployed",
+"bff32d59/version-1",
+"bff32d59/recovered"
             })
     void continuesFromReleasedData(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
@@ -91,6 +96,7 @@ class ReleasedDataTest {
             assertResponses(released.reads());
             List<Call> writes = executeWrites(released.writes());
             assertResponses(released.readsAfterWrites());
+            CommandRunner.runCommand(0, directory.resolve("cluster.json"), "upgrade", "finalize");
 
             cluster.close();
             cluster.startAllNodes();
@@ -221,7 +227,11 @@ class ReleasedDataTest {
                 "b781a51f/replaced-jar",
                 "b781a51f/partly-replaced-jar",
                 "b781a51f/multi-release",
-                "b781a51f/recovered"
+                "b781a51f/recovered",
+"bff32d59/ticketing",
+"bff32d59/deployed",
+"bff32d59/version-1",
+"bff32d59/recovered"
             })
     void restoresReleasedBackup(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
