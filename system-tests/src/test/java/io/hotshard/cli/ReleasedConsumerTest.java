@@ -53,7 +53,9 @@ final class ReleasedConsumerTest {
 
     @Test
     void restoresEachTimeOfReleasedArchive() throws Exception {
-        assertEquals(parseWallets("earlierWallets"), exportArchive(" --time " + released.get("earlierTime").asText()));
+        assertEquals(
+                parseWallets("earlierWallets"),
+                exportArchive(" --time " + released.get("earlierTime").asText()));
         assertEquals(parseWallets("latestWallets"), exportArchive(""));
     }
 
@@ -67,7 +69,9 @@ final class ReleasedConsumerTest {
         processes.startCommand("archive run --retention-days 20000 --cluster " + clusterFile + getArchiveOption());
 
         waitUntil("the archive has the deposit", () -> exportArchive("").equals(expectedWallets));
-        assertEquals(parseWallets("earlierWallets"), exportArchive(" --time " + released.get("earlierTime").asText()));
+        assertEquals(
+                parseWallets("earlierWallets"),
+                exportArchive(" --time " + released.get("earlierTime").asText()));
     }
 
     @ParameterizedTest
@@ -79,7 +83,9 @@ final class ReleasedConsumerTest {
 
         assertEquals(expectedChanges, readSlices("0/1"));
         assertEquals(expectedChanges, readSlices("0/2", "1/2"));
-        assertEquals(parseWallets("latestWallets"), readChanges(released.get("snapshotCursor").asText(), "0/1"));
+        assertEquals(
+                parseWallets("latestWallets"),
+                readChanges(released.get("snapshotCursor").asText(), "0/1"));
     }
 
     @ParameterizedTest
@@ -115,8 +121,8 @@ final class ReleasedConsumerTest {
     /** Returns the last value of each row. */
     private Map<Long, JsonNode> readChanges(String cursor, String slice) throws Exception {
         Map<Long, JsonNode> rows = new HashMap<>();
-        for (String line : readLines(
-                "changes wallets --exit-when-idle --cursor " + cursor + " --slice " + slice + " --cluster " + clusterFile)) {
+        for (String line : readLines("changes wallets --exit-when-idle --cursor " + cursor + " --slice " + slice
+                + " --cluster " + clusterFile)) {
             JsonNode row = MAPPER.readTree(line).get("row");
             if (row != null) {
                 rows.put(row.get("fanId").asLong(), row);

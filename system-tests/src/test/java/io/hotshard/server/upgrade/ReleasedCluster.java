@@ -42,7 +42,7 @@ public record ReleasedCluster(
     /** One HTTP call. requestId is null unless the call has been made before. */
     record Call(String function, String requestId, JsonNode arguments, JsonNode response) {}
 
-    ReleasedCluster {
+    public ReleasedCluster {
         javaRetries = Objects.requireNonNullElse(javaRetries, List.of());
         scheduledReads = Objects.requireNonNullElse(scheduledReads, List.of());
         readsAfterWrites = Objects.requireNonNullElse(readsAfterWrites, List.of());

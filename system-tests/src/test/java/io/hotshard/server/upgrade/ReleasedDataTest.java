@@ -73,10 +73,10 @@ class ReleasedDataTest {
                 "b781a51f/partly-replaced-jar",
                 "b781a51f/multi-release",
                 "b781a51f/recovered",
-"bff32d59/ticketing",
-"bff32d59/deployed",
-"bff32d59/version-1",
-"bff32d59/recovered"
+                "bff32d59/ticketing",
+                "bff32d59/deployed",
+                "bff32d59/version-1",
+                "bff32d59/recovered"
             })
     void continuesFromReleasedData(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
@@ -228,10 +228,10 @@ class ReleasedDataTest {
                 "b781a51f/partly-replaced-jar",
                 "b781a51f/multi-release",
                 "b781a51f/recovered",
-"bff32d59/ticketing",
-"bff32d59/deployed",
-"bff32d59/version-1",
-"bff32d59/recovered"
+                "bff32d59/ticketing",
+                "bff32d59/deployed",
+                "bff32d59/version-1",
+                "bff32d59/recovered"
             })
     void restoresReleasedBackup(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
