@@ -1,7 +1,7 @@
 import { addAbortListener } from "./abort-listeners.js";
 import { Batcher } from "./batcher.js";
 import { readChangeFeed, type ChangeFeedOptions, type ChangePage, type FeedContext } from "./change-feed.js";
-import { validateCluster, type ClusterConfig } from "./cluster.js";
+import { findNodeSource, validateCluster, type ClusterConfig } from "./cluster.js";
 import { HotshardError } from "./errors.js";
 import { formatJson } from "./json.js";
 import { NodeDiscovery } from "./node-discovery.js";
@@ -76,7 +76,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     const batcher = new Batcher(this.#transport, nodes, false);
     const firstDeliveryBatcher = singleDelivery ? new Batcher(this.#transport, nodes, true) : batcher;
     this.#context = { nodes, batcher, firstDeliveryBatcher, retryBudget: new RetryBudget() };
-    this.#discovery = new NodeDiscovery(urls, this.#transport, nodes);
+    this.#discovery = new NodeDiscovery(urls, this.#transport, nodes, findNodeSource(cluster));
     this.#feedContext = {
       nodes,
       caCertificate: cluster.caCertificate,

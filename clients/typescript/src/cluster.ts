@@ -1,4 +1,5 @@
-import { readFile } from "node:fs/promises";
+import { readFile, stat } from "node:fs/promises";
+import { resolve } from "node:path";
 import { getErrorMessage } from "./errors.js";
 import { isObject } from "./json.js";
 
@@ -13,12 +14,41 @@ export interface ClusterConfig {
   readonly nodes: readonly { readonly httpUrl: string }[];
 }
 
+/** Resolves with the URLs that a cluster file lists now, or with none. */
+export type NodeSource = () => Promise<readonly string[]>;
+
+/** A configuration whose nodes the caller has replaced has no source. */
+const sourcesByNodes = new WeakMap<ClusterConfig["nodes"], NodeSource>();
+
 /** Reads the cluster.json of `hotshard init` or `hotshard local start`, without its admin token. */
 export async function readClusterFile(path: string): Promise<ClusterConfig> {
+  const { cluster, identity } = await parseClusterFile(path);
+  const absolutePath = resolve(path);
+  // A pipe can be read only once.
+  if ((await stat(path)).isFile()) {
+    sourcesByNodes.set(cluster.nodes, async () => {
+      const current = await parseClusterFile(absolutePath).catch(() => undefined);
+      // The nodes of another cluster must not get this one's token.
+      return current?.identity === identity ? current.cluster.nodes.map((node) => node.httpUrl) : [];
+    });
+  }
+  return cluster;
+}
+
+export function findNodeSource(cluster: ClusterConfig): NodeSource | undefined {
+  return sourcesByNodes.get(cluster.nodes);
+}
+
+async function parseClusterFile(path: string): Promise<{ cluster: ClusterConfig; identity: string }> {
   // Unlike readFile's own decoding, this drops a byte order mark.
   const text = new TextDecoder().decode(await readFile(path));
   try {
-    return validateCluster(JSON.parse(text));
+    const value = JSON.parse(text) as { clusterId?: unknown };
+    const cluster = validateCluster(value);
+    return {
+      cluster,
+      identity: JSON.stringify([value.clusterId ?? cluster.token, cluster.caCertificate === undefined]),
+    };
   } catch (error) {
     // The parser's error quotes the input, which can be a token, so it is neither the message nor the cause.
     const detail = error instanceof SyntaxError ? "not valid JSON" : getErrorMessage(error);

@@ -1,3 +1,4 @@
+import type { NodeSource } from "./cluster.js";
 import type { NodeSelector } from "./node-selector.js";
 import type { Transport } from "./transport.js";
 
@@ -37,7 +38,8 @@ export function assignNodes(configuredUrls: readonly string[], list: NodeList, o
 
 /** Asks the known nodes in turn for the cluster's nodes, so that the client outlives those of its configuration. */
 export class NodeDiscovery {
-  readonly #configuredUrls: readonly string[];
+  #configuredUrls: readonly string[];
+  readonly #source: NodeSource | undefined;
   readonly #transport: Transport;
   readonly #nodes: NodeSelector;
   /** Spreads the clients over the nodes. */
@@ -50,7 +52,8 @@ export class NodeDiscovery {
   #version = 0n;
   #timer: NodeJS.Timeout | undefined;
 
-  constructor(configuredUrls: readonly string[], transport: Transport, nodes: NodeSelector) {
+  constructor(configuredUrls: readonly string[], transport: Transport, nodes: NodeSelector, source?: NodeSource) {
+    this.#source = source;
     this.#configuredUrls = configuredUrls;
     this.#knownUrls = configuredUrls;
     this.#transport = transport;
@@ -74,10 +77,14 @@ export class NodeDiscovery {
   async #refreshNodes(): Promise<void> {
     const url = this.#priorityUrls.shift() ?? this.#selectNextUrl();
     const attempt = await this.#transport.fetchNodeList(url);
+    const list = "value" in attempt && isNodeList(attempt.value, new URL(url).protocol) ? attempt.value : undefined;
+    const listedUrls = list ? [] : ((await this.#source?.()) ?? []);
     if (this.#timer === undefined) {
       return;
     }
-    const list = "value" in attempt && isNodeList(attempt.value, new URL(url).protocol) ? attempt.value : undefined;
+    if (listedUrls.some((listedUrl) => !this.#configuredUrls.includes(listedUrl))) {
+      this.#replaceConfiguredUrls(listedUrls);
+    }
     this.#polledUrls.add(url);
     this.#nodes.recordPoll(url, list !== undefined);
     if (list && list.version > this.#version) {
@@ -90,6 +97,18 @@ export class NodeDiscovery {
       this.#nodes.setNodes(assignment.urls, assignment.spareUrls);
     }
     this.#scheduleRefresh(list && this.#priorityUrls.length === 0 ? REFRESH_INTERVAL_MS : RETRY_DELAY_MS);
+  }
+
+  /** All known nodes can have been replaced while this process was paused or cut off. */
+  #replaceConfiguredUrls(urls: readonly string[]): void {
+    const otherUrls = this.#knownUrls.filter((url) => !urls.includes(url));
+    this.#configuredUrls = urls;
+    this.#knownUrls = [...urls, ...otherUrls];
+    this.#priorityUrls = urls.slice(0, 1);
+    // The next list is assigned again, even if it has the same version.
+    this.#version--;
+    this.#nodes.addConfiguredUrls(urls);
+    this.#nodes.setNodes(urls, otherUrls);
   }
 }
 

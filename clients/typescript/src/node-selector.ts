@@ -22,7 +22,7 @@ interface LoadReport {
  * the client's packets to it.
  */
 export class NodeSelector {
-  readonly #configuredUrls: ReadonlySet<string>;
+  readonly #configuredUrls: Set<string>;
   readonly #reachableUrls = new Set<string>();
   /** The time of each node's first failure since its last answer. */
   readonly #outageStartMs = new Map<string, number>();
@@ -39,6 +39,11 @@ export class NodeSelector {
     this.#configuredUrls = new Set(urls);
     this.#urls = urls;
     this.#index = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Makes urls eligible before they have answered. */
+  addConfiguredUrls(urls: readonly string[]): void {
+    urls.forEach((url) => this.#configuredUrls.add(url));
   }
 
   /** spareUrls are selected only while all of urls have failed recently. */

@@ -58,7 +58,9 @@ test("rotates through a substitute only once it has answered, or if no other nod
 test("keeps idle and busy clients working while every node is replaced twice", async (context) => {
   const cluster = await LocalCluster.startCluster();
   context.after(() => cluster.stopCluster());
-  const config = await readClusterFile(cluster.getFilePath());
+  const fileConfig = await readClusterFile(cluster.getFilePath());
+  // With a copy of the nodes, a client does not read the file again.
+  const config = { ...fileConfig, nodes: [...fileConfig.nodes] };
   const busyClient = new HotshardClient<Ticketing>(config, { timeoutMs: 60_000 });
   const idleClient = new HotshardClient<Ticketing>(config, { timeoutMs: 60_000 });
   context.after(() => [busyClient, idleClient].forEach((client) => client.close()));
@@ -72,4 +74,8 @@ test("keeps idle and busy clients working while every node is replaced twice", a
 
   const wallet = await idleClient.call("getWallet", { fanId: 1 });
   assert.equal(wallet.status === "OK" && wallet.balanceCents, 12n);
+
+  const strandedClient = new HotshardClient<Ticketing>(fileConfig, { timeoutMs: 60_000 });
+  context.after(() => strandedClient.close());
+  assert.deepEqual(await strandedClient.call("getWallet", { fanId: 1 }), wallet);
 });

@@ -4,6 +4,7 @@ import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus;
 import io.hotshard.protocol.Slice;
+import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.backup.ArchiveRunner;
 import io.hotshard.server.backup.ParallelTaskRunner;
 import java.io.IOException;
@@ -50,7 +51,9 @@ final class ArchiveCommand {
             }
             long retentionMs = (long) (retentionDays * Duration.ofDays(1).toMillis());
             ArchiveOptions options = ArchiveOptions.createDefault(Slice.parseSlice(slice), retentionMs);
-            new ArchiveRunner(readClusterFile(), archive.openStore(), options).runWorkers();
+            try (NodeTracker nodes = new NodeTracker(readClusterFile())) {
+                new ArchiveRunner(nodes, archive.openStore(), options).runWorkers();
+            }
             return SUCCESS;
         }
     }

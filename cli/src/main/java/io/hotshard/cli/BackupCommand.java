@@ -10,6 +10,7 @@ import io.hotshard.cluster.backup.BackupWriter;
 import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.backup.BackupDirectory;
 import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.backup.IsolationArchive;
@@ -66,23 +67,26 @@ final class BackupCommand extends BaseCommand {
         } else if (time != null) {
             throw createUsageError("--time requires --archive");
         } else if (clusterPath != null) {
-            backUpCluster(ClusterFile.readFile(clusterPath), backupId);
+            try (NodeTracker nodes = new NodeTracker(ClusterFile.readFile(clusterPath))) {
+                backUpCluster(nodes, backupId);
+            }
         } else {
             throw createUsageError("Missing required option: '--cluster=FILE' or '--archive=URI'");
         }
         return SUCCESS;
     }
 
-    private void backUpCluster(ClusterFile cluster, long backupId) throws IOException {
+    private void backUpCluster(NodeTracker nodes, long backupId) throws IOException {
         ProgressPrinter progress = new ProgressPrinter(getErrorOutput());
         try (BackupDirectory target = BackupDirectory.lockEmptyDirectory(directory);
                 BackupWriter writer = new BackupWriter(
-                        new HttpBackupEnvironment(cluster),
+                        new HttpBackupEnvironment(nodes.getClusterFile()),
                         target.files(),
                         backupId,
                         BackupOptions.DEFAULT,
                         progress)) {
             writer.copyShards();
+            ClusterFile cluster = nodes.getClusterFile();
             Map<String, Attachment> attachments =
                     new TreeMap<>(ApplicationArchive.fetchFiles(cluster).attachmentsByName());
             List<String> partitions = IsolationList.formatEntries(new AdminClient(cluster).getClusterState());

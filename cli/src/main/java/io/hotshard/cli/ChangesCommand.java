@@ -1,10 +1,10 @@
 package io.hotshard.cli;
 
 import io.hotshard.client.ChangeFeedOptions;
-import io.hotshard.client.ClusterFile;
 import io.hotshard.client.EncodedChangeFeed;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.json.ChangeJsonWriter;
+import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.deploy.TableResolver;
 import io.hotshard.server.feed.JsonChangeFeed;
 import java.io.BufferedOutputStream;
@@ -55,13 +55,14 @@ final class ChangesCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ChangeFeedOptions options = new ChangeFeedOptions(snapshot, cursor, slice, reset, exitWhenIdle);
-        ClusterFile cluster = readClusterFile();
         // The application's initializers run in this process, and must not print between the lines.
         System.setOut(System.err);
-        try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken());
+        try (NodeTracker nodes = new NodeTracker(readClusterFile());
+                HotshardClient client =
+                        HotshardClient.connect(nodes.getClusterFile().withPrivilegedToken());
                 JsonChangeFeed feed = new JsonChangeFeed(
                         client,
-                        _ -> TableResolver.loadRunningDeclarations(cluster),
+                        _ -> TableResolver.loadRunningDeclarations(nodes.getClusterFile()),
                         tableNames,
                         options,
                         EncodedChangeFeed.DEFAULT_BUFFER_BYTES)) {

@@ -7,6 +7,7 @@ import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.protocol.Slice;
+import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.backup.IsolationArchive;
 import io.hotshard.server.backup.ParallelTaskRunner;
@@ -39,7 +40,12 @@ final class RestoreCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile cluster = readClusterFile();
+        try (NodeTracker nodes = new NodeTracker(readClusterFile())) {
+            return restoreBackup(nodes.getClusterFile());
+        }
+    }
+
+    private int restoreBackup(ClusterFile cluster) throws IOException {
         ProgressPrinter progress = new ProgressPrinter(getErrorOutput());
         Slice loadedSlice = slice == null ? Slice.ALL : Slice.parseSlice(slice);
         Backup backup = openBackup(directory, progress, loadedSlice);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param caCertificate the cluster's certificate authority in PEM; if present, connections use TLS
  * @param nodes some or all of the nodes; a client learns the others from the directory
  * @param zone the zone in which the clients that use this file run
+ * @param nodeSource is not stored or compared. After {@link #readFile}, it reads the file again.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
@@ -39,7 +41,8 @@ public record ClusterFile(
         @Nullable String adminToken,
         @Nullable String caCertificate,
         List<Node> nodes,
-        @Nullable String zone) {
+        @Nullable String zone,
+        @JsonIgnore NodeSource nodeSource) {
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = StrictJson.createMapperBuilder().build();
 
@@ -79,6 +82,16 @@ public record ClusterFile(
             String token,
             @Nullable String adminToken,
             @Nullable String caCertificate,
+            List<Node> nodes,
+            @Nullable String zone) {
+        this(clusterId, token, adminToken, caCertificate, nodes, zone, NodeSource.NONE);
+    }
+
+    public ClusterFile(
+            @Nullable UUID clusterId,
+            String token,
+            @Nullable String adminToken,
+            @Nullable String caCertificate,
             List<Node> nodes) {
         this(clusterId, token, adminToken, caCertificate, nodes, null);
     }
@@ -95,11 +108,29 @@ public record ClusterFile(
 
     /** Returns a copy that uses only {@link #getPrivilegedToken}, for a tool that must work after token is revoked. */
     public ClusterFile withPrivilegedToken() {
-        return new ClusterFile(clusterId, getPrivilegedToken(), adminToken, caCertificate, nodes, zone);
+        return new ClusterFile(clusterId, getPrivilegedToken(), adminToken, caCertificate, nodes, zone, nodeSource);
     }
 
     /** Reads path. The message of an IOException names the file, and the key that is invalid. */
     public static ClusterFile readFile(Path path) throws IOException {
+        ClusterFile cluster = parseFile(path);
+        // A pipe can be read only once.
+        return Files.isRegularFile(path) ? cluster.withNodeSource(() -> cluster.rereadNodes(path)) : cluster;
+    }
+
+    /** Ignores a file that now describes another cluster, whose nodes must not get this one's tokens. */
+    private List<Node> rereadNodes(Path path) {
+        try {
+            ClusterFile current = parseFile(path);
+            boolean isSameCluster =
+                    clusterId == null ? token.equals(current.token) : clusterId.equals(current.clusterId);
+            return isSameCluster ? current.nodes : List.of();
+        } catch (IOException e) {
+            return List.of();
+        }
+    }
+
+    private static ClusterFile parseFile(Path path) throws IOException {
         try {
             return parseCluster(MAPPER.readTree(Files.readAllBytes(path)));
         } catch (NoSuchFileException e) {
@@ -150,8 +181,27 @@ public record ClusterFile(
         return withNodes(nodes.stream().filter(node -> node.id() != nodeId).toList());
     }
 
+    /** The result has no nodeSource. */
     public ClusterFile withNodes(List<Node> newNodes) {
         return new ClusterFile(clusterId, token, adminToken, caCertificate, newNodes, zone);
+    }
+
+    public ClusterFile withNodeSource(NodeSource source) {
+        return new ClusterFile(clusterId, token, adminToken, caCertificate, nodes, zone, source);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof ClusterFile file && listStoredValues().equals(file.listStoredValues());
+    }
+
+    @Override
+    public int hashCode() {
+        return listStoredValues().hashCode();
+    }
+
+    private List<@Nullable Object> listStoredValues() {
+        return Arrays.asList(clusterId, token, adminToken, caCertificate, nodes, zone);
     }
 
     @Override

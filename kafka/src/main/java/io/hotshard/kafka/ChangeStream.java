@@ -20,19 +20,23 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads whole pages from the HTTP route of the change feed, on one node after another. */
 final class ChangeStream implements AutoCloseable {
     private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChangeStream.class);
+    private static final long NODE_LIST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** A node sends a page at least once a second. */
     private static final int TIMEOUT_MS = 4000;
@@ -45,36 +49,25 @@ final class ChangeStream implements AutoCloseable {
     record Page(List<JsonNode> changes, String cursor) {}
 
     private final ConnectorSettings settings;
-    private final List<String> nodeUrls = new ArrayList<>();
-    private final Set<Integer> refusingNodeIndexes = new HashSet<>();
+    private final Path clusterFile;
+    private final String clusterId;
+    private final NodeRotation nodes;
     private final String token;
     private final @Nullable SSLSocketFactory tlsSockets;
-    private int nodeIndex;
+    private long nextNodeListTimeNs = System.nanoTime();
     private @Nullable HttpURLConnection connection;
     private @Nullable BufferedReader lines;
 
     ChangeStream(Path clusterFile, ConnectorSettings settings) throws IOException {
-        JsonNode cluster;
-        try {
-            cluster = MAPPER.readTree(clusterFile.toFile());
-        } catch (JsonProcessingException e) {
-            // The parser's message can quote a token.
-            throw new IOException("it is not valid JSON");
-        }
+        JsonNode cluster = readClusterFile(clusterFile);
         this.settings = settings;
+        this.clusterFile = clusterFile;
+        this.clusterId = getClusterId(cluster);
         this.token = cluster.path("adminToken").asText(cluster.path("token").asText());
         this.tlsSockets = cluster.hasNonNull("caCertificate")
                 ? createTlsSockets(cluster.required("caCertificate").asText())
                 : null;
-        cluster.path("nodes")
-                .forEach(node -> nodeUrls.add(node.path("httpUrl").asText().replaceFirst("/$", "")));
-        String urlPattern = tlsSockets == null ? "https?://.+" : "https://.+";
-        if (!token.matches("\\p{Graph}+")
-                || nodeUrls.isEmpty()
-                || !nodeUrls.stream().allMatch(url -> url.matches(urlPattern))) {
-            throw new IOException("it needs a token, and nodes whose httpUrl matches " + urlPattern);
-        }
-        this.nodeIndex = settings.sliceIndex() % nodeUrls.size();
+        this.nodes = new NodeRotation(readNodeUrls(cluster), settings.sliceIndex());
     }
 
     /**
@@ -89,7 +82,8 @@ final class ChangeStream implements AutoCloseable {
                 JsonNode line = MAPPER.readTree(text);
                 switch (line.path("type").asText()) {
                     case "CURSOR" -> {
-                        refusingNodeIndexes.clear();
+                        nodes.recordPage();
+                        refreshNodeList();
                         if (resumeCursor.isEmpty()) {
                             close();
                         }
@@ -99,10 +93,11 @@ final class ChangeStream implements AutoCloseable {
                     default -> changes.add(line);
                 }
             }
-            throw new EOFException(nodeUrls.get(nodeIndex) + " has ended the stream");
+            throw new EOFException(nodes.getUrl() + " has ended the stream");
         } catch (IOException e) {
             close();
-            nodeIndex = (nodeIndex + 1) % nodeUrls.size();
+            nodes.selectNextNode();
+            rereadClusterFile();
             throw e;
         }
     }
@@ -124,17 +119,8 @@ final class ChangeStream implements AutoCloseable {
         } else {
             body.put("cursor", cursor);
         }
-        HttpURLConnection request = (HttpURLConnection) URI.create(nodeUrls.get(nodeIndex) + "/v1/admin/changes")
-                .toURL()
-                .openConnection();
+        HttpURLConnection request = createRequest("/v1/admin/changes");
         connection = request;
-        if (tlsSockets != null) {
-            ((HttpsURLConnection) request).setSSLSocketFactory(tlsSockets);
-        }
-        request.setInstanceFollowRedirects(false);
-        request.setConnectTimeout(TIMEOUT_MS);
-        request.setReadTimeout(TIMEOUT_MS);
-        request.setRequestProperty("Authorization", "Bearer " + token);
         request.setRequestProperty("Content-Type", "application/json");
         request.setDoOutput(true);
         try (OutputStream output = request.getOutputStream()) {
@@ -150,14 +136,74 @@ final class ChangeStream implements AutoCloseable {
         return lines;
     }
 
+    private HttpURLConnection createRequest(String path) throws IOException {
+        HttpURLConnection request =
+                (HttpURLConnection) URI.create(nodes.getUrl() + path).toURL().openConnection();
+        if (tlsSockets != null) {
+            ((HttpsURLConnection) request).setSSLSocketFactory(tlsSockets);
+        }
+        request.setInstanceFollowRedirects(false);
+        request.setConnectTimeout(TIMEOUT_MS);
+        request.setReadTimeout(TIMEOUT_MS);
+        request.setRequestProperty("Authorization", "Bearer " + token);
+        return request;
+    }
+
+    private void refreshNodeList() {
+        if (System.nanoTime() - nextNodeListTimeNs < 0) {
+            return;
+        }
+        try (InputStream body = createRequest("/v1/nodes").getInputStream()) {
+            nodes.applyNodeList(MAPPER.readTree(body));
+        } catch (IOException e) {
+            LOGGER.debug("The node list is unavailable: {}", e.toString());
+        }
+        nextNodeListTimeNs = System.nanoTime() + NODE_LIST_INTERVAL_NS;
+    }
+
+    /** All known nodes can have been replaced while the task was paused. Another cluster's nodes must not get the token. */
+    private void rereadClusterFile() {
+        try {
+            JsonNode cluster = readClusterFile(clusterFile);
+            if (getClusterId(cluster).equals(clusterId)) {
+                nodes.setListedUrls(readNodeUrls(cluster));
+            }
+        } catch (IOException e) {
+            LOGGER.debug("The cluster file is unusable: {}", e.toString());
+        }
+    }
+
+    private static JsonNode readClusterFile(Path path) throws IOException {
+        try {
+            return MAPPER.readTree(path.toFile());
+        } catch (JsonProcessingException e) {
+            // The parser's message can quote a token.
+            throw new IOException("it is not valid JSON");
+        }
+    }
+
+    private static String getClusterId(JsonNode cluster) {
+        return cluster.path("clusterId").asText(cluster.path("token").asText());
+    }
+
+    private List<String> readNodeUrls(JsonNode cluster) throws IOException {
+        List<String> nodeUrls = new ArrayList<>();
+        cluster.path("nodes")
+                .forEach(node -> nodeUrls.add(node.path("httpUrl").asText().replaceFirst("/$", "")));
+        String urlPattern = tlsSockets == null ? "https?://.+" : "https://.+";
+        if (!token.matches("\\p{Graph}+")
+                || nodeUrls.isEmpty()
+                || !nodeUrls.stream().allMatch(url -> url.matches(urlPattern))) {
+            throw new IOException("it needs a token, and nodes whose httpUrl matches " + urlPattern);
+        }
+        return nodeUrls;
+    }
+
     /** Returns the exception for an error that another node may not have, and throws any other. */
     private IOException createError(JsonNode error) {
         String code = error.path("error").asText();
         String message = code + ": " + error.path("message").asText();
-        if (REFUSALS.contains(code)) {
-            refusingNodeIndexes.add(nodeIndex);
-        }
-        if (FINAL_ERRORS.contains(code) || 2 * refusingNodeIndexes.size() > nodeUrls.size()) {
+        if (FINAL_ERRORS.contains(code) || (REFUSALS.contains(code) && nodes.recordRefusal())) {
             throw new ConnectException(message);
         }
         return new IOException(message);

@@ -33,6 +33,8 @@ import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a task against a node that sends prepared streams. */
 final class HotshardSourceTaskTest {
@@ -52,8 +54,8 @@ final class HotshardSourceTaskTest {
                 DELETE + "{\"type\":\"ERROR\",\"error\":\"UNAVAILABLE\"}\n",
                 DELETE + "{\"type\":\"ERROR\",\"error\":\"CURSOR_EXPIRED\"}\n");
         List<String> requests = new CopyOnWriteArrayList<>();
-        HttpServer node =
-                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+        HttpServer node = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/admin/changes", exchange -> {
                     requests.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                     exchange.sendResponseHeaders(200, 0);
                     exchange.getResponseBody()
@@ -183,6 +185,33 @@ final class HotshardSourceTaskTest {
         }
     }
 
+    @ParameterizedTest(name = "isReportedByCluster={0}")
+    @ValueSource(booleans = {true, false})
+    void continuesOnTheNodeThatHasReplacedTheListedOne(boolean isReportedByCluster) throws Exception {
+        HttpServer oldNode = startNode();
+        HttpServer newNode = startNode();
+        try {
+            if (isReportedByCluster) {
+                addResponse(
+                        oldNode,
+                        "/v1/nodes",
+                        "{\"version\":2,\"httpUrls\":[\"" + getUrl(oldNode) + "\",\"" + getUrl(newNode) + "\"]}");
+            }
+            HotshardSourceTask task = startTask(getUrl(oldNode), null);
+            assertEquals(2, task.poll().size());
+            oldNode.stop(0);
+            if (!isReportedByCluster) {
+                writeClusterFile(List.of(getUrl(newNode)), null);
+            }
+
+            assertEquals(List.of(), task.poll());
+            assertEquals(2, task.poll().size());
+        } finally {
+            oldNode.stop(0);
+            newNode.stop(0);
+        }
+    }
+
     @Test
     void refusesUnsafeSettings() {
         HotshardSourceConnector connector = new HotshardSourceConnector();
@@ -193,6 +222,26 @@ final class HotshardSourceTaskTest {
         assertTrue(assertThrows(ConfigException.class, () -> connector.start(createProperties(2)))
                 .getMessage()
                 .contains("tasks.max=1"));
+    }
+
+    private static HttpServer startNode() throws IOException {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        addResponse(node, "/v1/admin/changes", DELETE + "{\"type\":\"CURSOR\",\"cursor\":\"second\"}\n");
+        node.start();
+        return node;
+    }
+
+    private static void addResponse(HttpServer node, String path, String body) {
+        node.createContext(path, exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+    }
+
+    private static String getUrl(HttpServer node) {
+        return "http://127.0.0.1:" + node.getAddress().getPort();
     }
 
     private Map<String, String> createProperties(int sliceCount) {
@@ -211,11 +260,15 @@ final class HotshardSourceTaskTest {
         return startTask(List.of(nodeUrl), caCertificate);
     }
 
-    private HotshardSourceTask startTask(List<String> nodeUrls, String caCertificate) throws IOException {
+    private void writeClusterFile(List<String> nodeUrls, String caCertificate) throws IOException {
         ObjectNode cluster =
                 new ObjectMapper().createObjectNode().put("token", "secret").put("caCertificate", caCertificate);
         nodeUrls.forEach(url -> cluster.withArrayProperty("nodes").addObject().put("httpUrl", url));
         Files.writeString(directory.resolve("cluster.json"), cluster.toString());
+    }
+
+    private HotshardSourceTask startTask(List<String> nodeUrls, String caCertificate) throws IOException {
+        writeClusterFile(nodeUrls, caCertificate);
         HotshardSourceTask task = new HotshardSourceTask();
         task.initialize(new StoredCursorContext());
         task.start(createProperties(1));

@@ -1,5 +1,6 @@
 package io.hotshard.server;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -10,7 +11,9 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cli.CommandRunner;
+import io.hotshard.cluster.agent.NodeFiles;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ClusterVersions;
@@ -18,8 +21,11 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.admin.ClusterResizer;
+import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.node.IncompatibleReleaseException;
+import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,6 +34,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -156,6 +163,38 @@ final class ClusterVersionTest {
 
     @Test
     void refusesToConvertDataWhileReleaseWithoutClusterVersionsRuns() throws IOException {
+        assertRefusedByLegacyPeer(1);
+        assertFalse(Files.exists(cluster.getNodeDirectory(0).path().resolve("data")));
+    }
+
+    @Test
+    void comparesTheReleaseWithAnAddedNode() throws IOException {
+        cluster.startAllNodes();
+        int nodeId = new ClusterResizer(directory.resolve("cluster.json"))
+                .addNode(
+                        LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(1), 1)
+                                .getFirst(),
+                        false);
+        Path dataPath = cluster.getNodeDirectory(0).path().resolve("data");
+        ClusterState initialState =
+                cluster.getNodeDirectory(0).readConfig().cluster().createInitialState();
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> Objects.requireNonNullElse(
+                                NodeFiles.readState(
+                                        LocalFileSystem.openForReading(dataPath.resolve("agent")), initialState),
+                                initialState))
+                        .getNodes()
+                        .size()
+                > nodeId);
+        for (int stoppedNodeId = 0; stoppedNodeId < NODE_COUNT; stoppedNodeId++) {
+            cluster.stopNode(stoppedNodeId);
+        }
+        Files.delete(dataPath.resolve("cluster-version-" + OLDEST));
+
+        assertRefusedByLegacyPeer(nodeId);
+    }
+
+    /** Starts node 0 while peerNodeId answers as a release before 0.4.0 does. */
+    private void assertRefusedByLegacyPeer(int peerNodeId) throws IOException {
         ByteWriter refusal = new ByteWriter();
         Frames.writeHeader(refusal, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
         new CallError(
@@ -163,7 +202,8 @@ final class ClusterVersionTest {
                         Outcome.NOT_APPLIED,
                         "malformed frame: protocol version=4 is not the supported version=3")
                 .encode(refusal);
-        int port = cluster.getNodeDirectory(1).readConfig().getAddress().port();
+        int port =
+                cluster.getNodeDirectory(peerNodeId).readConfig().getAddress().port();
         try (ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
             Thread.ofPlatform().start(new FutureTask<>(() -> {
                 try (FrameSocket socket = new FrameSocket(listener.accept())) {
@@ -178,7 +218,6 @@ final class ClusterVersionTest {
                     assertThrows(IncompatibleReleaseException.class, () -> cluster.startNode(0))
                             .getMessage());
         }
-        assertFalse(Files.exists(cluster.getNodeDirectory(0).path().resolve("data")));
     }
 
     /** Returns once node 0 has answered the HELLO. */

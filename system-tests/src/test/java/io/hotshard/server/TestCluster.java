@@ -2,6 +2,7 @@ package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.client.NodeSource;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
@@ -34,7 +35,9 @@ public final class TestCluster implements AutoCloseable {
     public static final int FAN_COUNT = 12;
     public static final long DEPOSIT_CENTS = 100;
 
+    /** Its clients learn of other nodes only from the cluster. */
     public final ClusterFile file;
+
     public final AdminClient admin;
     private final Path directory;
     private final Map<Integer, Server> servers = new HashMap<>();
@@ -77,7 +80,9 @@ public final class TestCluster implements AutoCloseable {
                         .toList();
         ClusterConfig config = ClusterConfig.createCluster(addresses, nodeCount, replicaCount, transport);
         this.directory = directory;
-        this.file = new ClusterInitializer(config, settings, "data", jarFile).writeCluster(directory);
+        this.file = new ClusterInitializer(config, settings, "data", jarFile)
+                .writeCluster(directory)
+                .withNodeSource(NodeSource.NONE);
         this.admin = new AdminClient(file);
     }
 

@@ -3,16 +3,15 @@ package io.hotshard.client.core;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.ExpiryProof;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,7 @@ final class ShardFeed {
     private final ConnectionPool pool;
     private final ReplicaRotation rotation = new ReplicaRotation();
 
-    /** The replicas that lack a range's next entry. */
-    private final Map<ShardRange, Set<Integer>> expiredNodeIdsByRange = new HashMap<>();
+    private final Map<ShardRange, ExpiryProof> expiryProofsByRange = new HashMap<>();
 
     private List<RangeCursor> cursors = List.of();
 
@@ -86,7 +84,7 @@ final class ShardFeed {
     private void setCursors(List<RangeCursor> newCursors) {
         cursors = newCursors;
         requestNode = null;
-        expiredNodeIdsByRange.clear();
+        expiryProofsByRange.clear();
     }
 
     boolean hasAnswered() {
@@ -223,9 +221,9 @@ final class ShardFeed {
 
     /** Returns whether all replicas have now reported the expiry of range. */
     boolean recordExpiry(ShardRange range, int nodeId) {
-        Set<Integer> nodeIds = expiredNodeIdsByRange.computeIfAbsent(range, unused -> new HashSet<>());
-        nodeIds.add(nodeId);
-        return nodeIds.containsAll(getReplicaNodeIds());
+        return expiryProofsByRange
+                .computeIfAbsent(range, unused -> new ExpiryProof())
+                .recordExpiry(nodeId, getReplicaNodeIds());
     }
 
     /** The next replica is asked at once, so the search for the cheapest one adds little to the lag. */

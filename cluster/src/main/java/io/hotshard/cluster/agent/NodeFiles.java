@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * for each replica that the node has or had. A marker's name holds the state version that caused it, so an older state, as after the loss of the cache, neither
  * deletes a replica nor revives a deleted one. Methods block.
  */
-final class NodeFiles {
+public final class NodeFiles {
     /** What a node has of a shard. A tombstone stands for nothing. */
     enum MarkerKind {
         REPLICA,
@@ -73,9 +73,13 @@ final class NodeFiles {
     }
 
     /** Returns the cached state, or null if the cache is absent or damaged. */
+    public static @Nullable ClusterState readState(FileSystem files, ClusterState initialState) throws IOException {
+        return readFile(files, STATE_FILE_NAME, delta -> initialState.applyDelta(StateDelta.decodeBytes(delta)));
+    }
+
     @Nullable
     ClusterState readState(ClusterState initialState) throws IOException {
-        return readFile(STATE_FILE_NAME, delta -> initialState.applyDelta(StateDelta.decodeBytes(delta)));
+        return readState(files, initialState);
     }
 
     void writeState(ClusterState state) throws IOException {
@@ -85,7 +89,7 @@ final class NodeFiles {
 
     /** Returns none if the file is absent or damaged. */
     ShardPositions readPositions() throws IOException {
-        ShardPositions stored = readFile(POSITIONS_FILE_NAME, content -> {
+        ShardPositions stored = readFile(files, POSITIONS_FILE_NAME, content -> {
             ByteReader reader = new ByteReader(content);
             UnsupportedFormatException.checkVersion(
                     POSITIONS_FILE_NAME, reader.readByte(), POSITIONS_FORMAT_VERSION, POSITIONS_FORMAT_VERSION);
@@ -102,7 +106,8 @@ final class NodeFiles {
     }
 
     /** Returns null if the file is absent or damaged. */
-    private <T> @Nullable T readFile(String name, Function<byte[], T> decoder) throws IOException {
+    private static <T> @Nullable T readFile(FileSystem files, String name, Function<byte[], T> decoder)
+            throws IOException {
         if (!files.listFiles().contains(name)) {
             return null;
         }

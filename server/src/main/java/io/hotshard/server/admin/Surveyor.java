@@ -57,6 +57,9 @@ final class Surveyor {
     /** The nodes of the cluster file, and the other nodes of the cluster states fetched so far. */
     private final Map<Integer, ClusterFile.Node> nodesById = new ConcurrentSkipListMap<>();
 
+    /** Also has the removed nodes, which an older state can still name. */
+    private final Map<Integer, ClusterFile.Node> seenNodesById = new ConcurrentHashMap<>();
+
     /** The nodes that refused the token of their latest request. */
     private final Set<Integer> refusingNodeIds = ConcurrentHashMap.newKeySet();
 
@@ -66,7 +69,7 @@ final class Surveyor {
     Surveyor(ClusterFile cluster, NodeHttpClient http) {
         this.cluster = cluster;
         this.http = http;
-        cluster.nodes().forEach(node -> nodesById.put(node.id(), node));
+        addUnseenNodes(cluster.nodes());
     }
 
     /** A node that gives no report appears as unreachable. Throws PERMISSION_DENIED if all that answer refuse the token. */
@@ -169,8 +172,22 @@ final class Surveyor {
     }
 
     ClusterFile.Node getNode(int nodeId) {
-        ClusterFile.Node node = nodesById.get(nodeId);
+        ClusterFile.Node node = seenNodesById.get(nodeId);
         return node != null ? node : cluster.getNode(nodeId);
+    }
+
+    /** Returns the nodes that a survey would ask first. */
+    List<ClusterFile.Node> listKnownNodes() {
+        addUnseenNodes(cluster.nodeSource().listNodes());
+        return List.copyOf(nodesById.values());
+    }
+
+    private void addUnseenNodes(List<ClusterFile.Node> nodes) {
+        for (ClusterFile.Node node : nodes) {
+            if (seenNodesById.putIfAbsent(node.id(), node) == null) {
+                nodesById.put(node.id(), node);
+            }
+        }
     }
 
     private byte[] fetchBody(int nodeId, String path) throws IOException {
@@ -189,6 +206,7 @@ final class Surveyor {
     /** Asks the known nodes, and then those that only their newest cluster state lists. Needs no directory leader. */
     private Survey surveyNodes(Map<Integer, String> errors) throws IOException {
         Map<Integer, NodeStatus> reports = new ConcurrentHashMap<>();
+        addUnseenNodes(cluster.nodeSource().listNodes());
         collectReports(reports, errors);
         if (reports.isEmpty() && !refusingNodeIds.isEmpty()) {
             throw new HotshardException(
@@ -212,11 +230,13 @@ final class Surveyor {
     }
 
     private void adoptNodes(ClusterState state) {
-        for (NodeRecord node : state.getNodes()) {
+        // The newest nodes come first, so that nodesById is never empty.
+        for (NodeRecord node : state.getNodes().reversed()) {
+            ClusterFile.Node seen = seenNodesById.computeIfAbsent(node.nodeId(), _ -> convertNode(node));
             if (node.isRemoved()) {
                 nodesById.remove(node.nodeId());
             } else {
-                nodesById.putIfAbsent(node.nodeId(), convertNode(node));
+                nodesById.putIfAbsent(node.nodeId(), seen);
             }
         }
     }

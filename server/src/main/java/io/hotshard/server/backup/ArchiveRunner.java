@@ -7,6 +7,7 @@ import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.admin.StatePoller;
 import io.hotshard.server.deploy.ApplicationArchive;
 import java.io.IOException;
@@ -41,14 +42,15 @@ public final class ArchiveRunner {
     private final ArchiveOptions options;
     private final ArchiveWorker.Resources resources;
 
-    public ArchiveRunner(ClusterFile cluster, ObjectStore store, ArchiveOptions options) throws IOException {
+    public ArchiveRunner(NodeTracker nodes, ObjectStore store, ArchiveOptions options) throws IOException {
+        ClusterFile cluster = nodes.getClusterFile();
         this.options = options;
         AdminClient admin = new AdminClient(cluster);
         StatePoller statePoller = admin.createStatePoller();
         this.resources = new ArchiveWorker.Resources(
                 new HttpBackupEnvironment(cluster, admin, statePoller, LOG_READ_TIMEOUT),
                 new HttpBackupEnvironment(cluster, admin, statePoller, BackupRoute.REPLY_TIMEOUT),
-                () -> ApplicationArchive.fetchFiles(cluster),
+                () -> ApplicationArchive.fetchFiles(nodes.getClusterFile()),
                 System::currentTimeMillis);
         // A wrong cluster file must not claim the archive.
         resources.baseEnvironment().fetchState();

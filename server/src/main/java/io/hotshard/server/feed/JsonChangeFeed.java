@@ -94,21 +94,33 @@ public final class JsonChangeFeed implements AutoCloseable {
 
     /** An older version would omit the fields that minVersion has appended. */
     private void switchVersion(long minVersion, ChangeJsonWriter output) throws IOException, InterruptedException {
+        Declarations declarations = waitForDeclarations(minVersion);
+        version = declarations.version();
+        Catalog catalog = declarations.catalog();
+        catalog.getTables().forEach(table -> output.setTable(table, catalog.getHistory()));
+    }
+
+    private Declarations waitForDeclarations(long minVersion) throws InterruptedException {
         long deadlineNs = System.nanoTime() + VERSION_TIMEOUT.toNanos();
-        Declarations declarations = source.fetchDeclarations(minVersion);
-        while (declarations.version() < minVersion) {
+        while (true) {
+            String failure = "";
+            try {
+                Declarations declarations = source.fetchDeclarations(minVersion);
+                if (declarations.version() >= minVersion) {
+                    return declarations;
+                }
+            } catch (IOException e) {
+                failure = ": " + e.getMessage();
+            }
             if (System.nanoTime() > deadlineNs) {
                 throw new HotshardException(
                         ErrorCode.UNAVAILABLE,
                         Outcome.NOT_APPLIED,
-                        "the next change needs version=" + minVersion + " of the application, which has not arrived");
+                        "the next change needs version=" + minVersion + " of the application, which has not arrived"
+                                + failure);
             }
             Thread.sleep(VERSION_POLL_INTERVAL);
-            declarations = source.fetchDeclarations(minVersion);
         }
-        version = declarations.version();
-        Catalog catalog = declarations.catalog();
-        catalog.getTables().forEach(table -> output.setTable(table, catalog.getHistory()));
     }
 
     private static Table<?> requireTable(Catalog catalog, String name) {

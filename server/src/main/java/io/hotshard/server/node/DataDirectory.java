@@ -2,6 +2,8 @@ package io.hotshard.server.node;
 
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.agent.NodeFiles;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.config.ConfigFiles;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * a file's content can change it.
  */
 public final class DataDirectory implements AutoCloseable {
+    private static final String AGENT_DIRECTORY_NAME = "agent";
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final Pattern OWNER_FILE_NAME = Pattern.compile("owner-v([0-9]{1,9})-(.*)");
     /** Excludes the entries of other programs, such as the lost+found of a mount point. */
@@ -131,7 +134,17 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     FileSystem openAgentFiles() throws IOException {
-        return openSubdirectory(path.resolve("agent"));
+        return openSubdirectory(path.resolve(AGENT_DIRECTORY_NAME));
+    }
+
+    /** Returns the state that the node has cached in path, or else the initial one. Changes nothing. */
+    static ClusterState readCachedState(Path path, NodeConfig config) throws IOException {
+        ClusterState initialState = config.cluster().createInitialState();
+        Path agentPath = path.resolve(AGENT_DIRECTORY_NAME);
+        ClusterState cachedState = Files.isDirectory(agentPath)
+                ? NodeFiles.readState(LocalFileSystem.openForReading(agentPath), initialState)
+                : null;
+        return Objects.requireNonNullElse(cachedState, initialState);
     }
 
     /** Locks and marks the directory again if it was emptied while the node ran. */

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.ReleaseName;
@@ -8,11 +9,11 @@ import io.hotshard.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class StartupVersionCheck {
 
     private final NodeConfig config;
     private final int ownVersion;
+    private final List<NodeRecord> nodes;
     /** Whether the start would make the directory unusable for a release before 0.4.0 that created the cluster. */
     private final boolean convertsData;
 
@@ -43,6 +45,7 @@ public final class StartupVersionCheck {
         this.ownVersion = DataDirectory.readClusterVersion(dataPath, config);
         this.convertsData = config.cluster().initialVersion() == null
                 && new VersionMarker(dataPath).findVersion().isEmpty();
+        this.nodes = DataDirectory.readCachedState(dataPath, config).getNodes();
     }
 
     /** Returns whether a peer answered. Throws IncompatibleReleaseException if this release is too old or too new. */
@@ -64,18 +67,17 @@ public final class StartupVersionCheck {
 
     /** Consecutive IDs are in different zones, so some of these nodes run while one zone is stopped. */
     private void startProbes(PeerDialer dialer) {
-        List<NodeAddress> nodes = config.cluster().nodes();
-        int[] peerNodeIds = IntStream.rangeClosed(1, nodes.size())
-                .map(offset -> (config.nodeId() + offset) % nodes.size())
-                .filter(nodeId -> nodeId != config.nodeId())
+        List<NodeRecord> peers = nodes.stream()
+                .filter(node -> !node.isRemoved() && node.nodeId() != config.nodeId())
+                .sorted(Comparator.comparing(node -> node.nodeId() < config.nodeId()))
                 .limit(MAX_PROBE_COUNT)
-                .toArray();
-        pendingProbeCount = peerNodeIds.length;
-        for (int nodeId : peerNodeIds) {
-            String peerName = "nodeId=" + nodeId + " at " + nodes.get(nodeId).formatAddress();
+                .toList();
+        pendingProbeCount = peers.size();
+        for (NodeRecord peer : peers) {
+            String peerName = "nodeId=" + peer.nodeId() + " at " + peer.address();
             dialer.proveSecret(
-                    nodeId,
-                    nodes.get(nodeId),
+                    peer.nodeId(),
+                    NodeAddress.parseAddress(peer.address()),
                     answer -> handleAnswer(peerName, answer),
                     reason -> handleFailure(peerName, reason));
         }
