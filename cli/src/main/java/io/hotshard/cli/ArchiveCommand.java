@@ -3,6 +3,7 @@ package io.hotshard.cli;
 import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus;
+import io.hotshard.cluster.archive.ArchiveVerification;
 import io.hotshard.protocol.Slice;
 import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.backup.ArchiveRunner;
@@ -63,6 +64,9 @@ final class ArchiveCommand {
     static final class StatusCommand extends BaseCommand {
         private static final long MAX_LAG_MS = 10_000;
 
+        /** With --interval-ms, the verification takes at most one part in this many of the time. */
+        private static final int VERIFICATION_INTERVAL_RATIO = 20;
+
         @Mixin
         private ArchiveOption archive;
 
@@ -71,6 +75,11 @@ final class ArchiveCommand {
 
         @Option(names = "--check", description = "Exits with 1 unless the lag is at most 10 s.")
         private boolean check;
+
+        @Option(
+                names = "--verify-all",
+                description = "Reads every object. Default: it lists all, and reads the newest, up to about 1 GiB.")
+        private boolean verifyAll;
 
         @Option(
                 names = "--interval-ms",
@@ -84,8 +93,15 @@ final class ArchiveCommand {
                 throw createUsageError("--interval-ms=" + intervalMs + " is not positive");
             }
             Archive source = Archive.openArchive(archive.openStore());
+            ArchiveVerification verification = null;
+            long nextVerificationNs = 0;
             while (true) {
-                int exitCode = printStatus(source.readStatus(new ParallelTaskRunner(), System::currentTimeMillis));
+                long startNs = System.nanoTime();
+                if (verification == null || startNs - nextVerificationNs >= 0) {
+                    verification = source.verifyObjects(verifyAll, new ParallelTaskRunner());
+                    nextVerificationNs = startNs + VERIFICATION_INTERVAL_RATIO * (System.nanoTime() - startNs);
+                }
+                int exitCode = printStatus(verification.readStatus(System::currentTimeMillis));
                 if (intervalMs == null || exitCode != SUCCESS || getOutput().checkError()) {
                     return exitCode;
                 }
@@ -103,6 +119,11 @@ final class ArchiveCommand {
                         .forEach(deploy -> getOutput()
                                 .println("Deploy: version " + deploy.version() + " at "
                                         + Instant.ofEpochMilli(deploy.timeMs())));
+                status.damagedObjects()
+                        .forEach(name -> getOutput().println("Damaged: object=" + name + " is missing or unreadable"));
+                if (!status.hasReadAllObjects()) {
+                    getOutput().println("The older objects were only listed. --verify-all also reads them.");
+                }
                 getOutput()
                         .println(
                                 lagMs == null

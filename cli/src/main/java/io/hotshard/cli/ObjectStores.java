@@ -2,6 +2,7 @@ package io.hotshard.cli;
 
 import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.server.backup.DirectoryObjectStore;
+import io.hotshard.server.backup.TimeoutObjectStore;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,10 +18,13 @@ final class ObjectStores {
 
     static ObjectStore openStore(ObjectStore.Location location) throws IOException {
         if (location.uri().startsWith("s3://")) {
-            return ServiceLoader.load(ObjectStore.Opener.class)
+            ObjectStore bucket = ServiceLoader.load(ObjectStore.Opener.class)
                     .findFirst()
                     .orElseThrow(() -> new ConfigurationException("S3 needs the jars of lib/archive on the class path"))
                     .openStore(location);
+            // An interrupt closes the socket on which a virtual thread is blocked.
+            return new TimeoutObjectStore(
+                    bucket, TimeoutObjectStore.BASE_TIMEOUT, Thread.ofVirtual().factory());
         }
         if (location.uri().isEmpty() || URI_SCHEME.matcher(location.uri()).lookingAt()) {
             throw new ConfigurationException(
@@ -29,6 +33,9 @@ final class ObjectStores {
         if (location.s3Endpoint() != null) {
             throw new ConfigurationException("--s3-endpoint requires an archive of the form s3://BUCKET/PREFIX");
         }
-        return new DirectoryObjectStore(Path.of(location.uri()));
+        return new TimeoutObjectStore(
+                new DirectoryObjectStore(Path.of(location.uri())),
+                TimeoutObjectStore.BASE_TIMEOUT,
+                Thread.ofPlatform().daemon().factory());
     }
 }

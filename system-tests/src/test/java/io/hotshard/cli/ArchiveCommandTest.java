@@ -77,7 +77,9 @@ final class ArchiveCommandTest {
         assertEquals(List.of(), PrivateFilesTest.findExposedPaths(object.getParent()));
         Files.write(object, new byte[] {1, 2, 3});
         String objectName = "object=" + directory.resolve("archive").relativize(object) + " ";
-        assertFailure(objectName, "archive status" + archiveOptions);
+        String status =
+                processes.startCommand("archive status" + archiveOptions).awaitExit(0);
+        assertTrue(status.contains("Restorable: ") && status.contains("Damaged: " + objectName), status);
         Files.move(directory.resolve("archive/slice-1/log"), directory.resolve("moved"));
         assertFailure("object=slice-1/log/", "export orders --backup " + backup);
     }

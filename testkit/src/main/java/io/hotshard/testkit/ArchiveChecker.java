@@ -98,6 +98,7 @@ final class ArchiveChecker {
         try {
             worker.refreshDirectory();
             worker.deleteUnusedObjects();
+            worker.verifyObjects();
             worker.copyBases();
             worker.archiveLog();
         } catch (ArchiveWorker.SupersededException _) {

@@ -6,6 +6,7 @@ import io.hotshard.cluster.archive.ArchiveCut;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus;
 import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.Progress;
@@ -46,8 +47,18 @@ final class SimulatedArchive {
 
     ArchiveWorker startWorker(BackupEnvironment environment, ArchiveOptions options, ApplicationSource application)
             throws IOException {
+        return startWorker(store, environment, options, application);
+    }
+
+    /** workerStore must delegate to store. */
+    ArchiveWorker startWorker(
+            ObjectStore workerStore,
+            BackupEnvironment environment,
+            ArchiveOptions options,
+            ApplicationSource application)
+            throws IOException {
         return new ArchiveWorker(
-                Archive.openOrCreateArchive(store, CLUSTER_ID, sliceCount),
+                Archive.openOrCreateArchive(workerStore, CLUSTER_ID, sliceCount),
                 new ArchiveWorker.Resources(environment, environment, application, cluster.getEvents()::getWallTimeMs),
                 options,
                 random.nextLong());
@@ -55,7 +66,8 @@ final class SimulatedArchive {
 
     ArchiveStatus readStatus() throws IOException {
         return Archive.openOrCreateArchive(store, CLUSTER_ID, sliceCount)
-                .readStatus(READER, cluster.getEvents()::getWallTimeMs);
+                .verifyObjects(false, READER)
+                .readStatus(cluster.getEvents()::getWallTimeMs);
     }
 
     /**

@@ -5,14 +5,15 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The continuous backup of one cluster. Methods block. Thread-safe. */
 public final class Archive {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Archive.class);
     private static final String DESCRIPTOR_NAME = "archive";
 
     private static final String PROBE_NAME = "conditional-write-probe";
@@ -34,16 +35,18 @@ public final class Archive {
 
     /** Throws if store has the archive of another cluster, or of another number of slices. */
     public static Archive openOrCreateArchive(ObjectStore store, String clusterId, int sliceCount) throws IOException {
-        store.createObject(PROBE_NAME, new byte[1]);
-        if (store.createObject(PROBE_NAME, new byte[1])) {
+        Descriptor expected = new Descriptor(clusterId, sliceCount);
+        boolean exists = store.readObject(DESCRIPTOR_NAME, 0, 1) != null;
+        if (ignoresConditionalWrites(store, exists)) {
             throw new IOException(
                     "the server of the archive " + store.getLocation().uri()
                             + " ignores If-None-Match, so two workers could overwrite each other's objects");
         }
-        Descriptor expected = new Descriptor(clusterId, sliceCount);
-        store.createObject(
-                DESCRIPTOR_NAME,
-                new ArchiveObjects(store, "").encodeBlock(DESCRIPTOR_NAME, Descriptor.class, expected));
+        if (!exists) {
+            store.createObject(
+                    DESCRIPTOR_NAME,
+                    new ArchiveObjects(store, "").encodeBlock(DESCRIPTOR_NAME, Descriptor.class, expected));
+        }
         Descriptor stored = readDescriptor(store);
         if (!stored.equals(expected)) {
             throw new IOException("the archive " + store.getLocation().uri() + " has clusterId=" + stored.clusterId()
@@ -53,25 +56,42 @@ public final class Archive {
         return new Archive(store, stored);
     }
 
-    /** Reads wallTimeMs after the archive, so that the lag includes the time of the read. */
-    public ArchiveStatus readStatus(TaskRunner runner, LongSupplier wallTimeMs) throws IOException {
-        return readView(runner).createStatus(wallTimeMs.getAsLong());
+    /** Unless readsAllObjects, it only lists the older objects of a large archive. */
+    public ArchiveVerification verifyObjects(boolean readsAllObjects, TaskRunner runner) throws IOException {
+        requireDescriptor();
+        return new ArchiveVerification(
+                IntStream.range(0, sliceCount).mapToObj(this::getStream).toList(), readsAllObjects, runner);
     }
 
-    /** Returns the cut at timeMs, or for null the latest one. Throws if that time is not restorable. */
+    /** Returns the cut at timeMs, or for null the latest one that needs no damaged object. Throws if that time is not archived. */
     public ArchiveCut openCut(@Nullable Long timeMs, TaskRunner runner) throws IOException {
-        ArchiveView view = readView(runner);
+        ArchiveVerification verification = verifyObjects(false, runner);
+        List<ArchiveStream.Head> heads = verification.readHeads();
+        ArchiveView view = verification.createIntactView(heads);
         List<ArchiveStatus.Interval> intervals = view.listIntervals();
-        if (intervals.isEmpty()) {
-            throw new IOException(
-                    "no time is restorable until all sliceCount=" + sliceCount + " workers have a base of each shard");
+        String damage = verification.listDamagedNames(heads).stream()
+                .map(name -> "; object=" + name + " is missing from the archive or damaged")
+                .collect(Collectors.joining());
+        if (timeMs != null && !view.containsTime(timeMs)) {
+            // The cut may not need the damaged part of an object, and fails if it does.
+            view = new ArchiveView(heads, sliceCount, head -> new ObjectDamage(head.stream()));
+            if (view.containsTime(timeMs)) {
+                return new ArchiveCut(objects, view, timeMs, true);
+            }
         }
-        if (timeMs != null && intervals.stream().noneMatch(interval -> interval.containsTime(timeMs))) {
-            throw new IOException(
-                    "time=" + Instant.ofEpochMilli(timeMs) + " is outside the restorable intervals " + intervals);
+        if (intervals.isEmpty()) {
+            throw new IOException("no time is restorable until all sliceCount=" + sliceCount
+                    + " workers have a base of each shard" + damage);
+        }
+        if (timeMs != null && !view.containsTime(timeMs)) {
+            throw new IOException("time=" + Instant.ofEpochMilli(timeMs) + " is outside the restorable intervals "
+                    + intervals + damage);
+        }
+        if (timeMs == null && !damage.isEmpty()) {
+            LOGGER.warn("The restorable intervals are {}{}", intervals, damage);
         }
         return new ArchiveCut(
-                objects, view, timeMs == null ? intervals.getLast().endMs() : timeMs);
+                objects, view, timeMs == null ? intervals.getLast().endMs() : timeMs, false);
     }
 
     /** Returns the time through which one slice has all its shards, or null. It reads no object of another slice. */
@@ -82,7 +102,7 @@ public final class Archive {
         }
         Map<Long, Long> endMsByShardId = head.last().header().parts().stream()
                 .filter(part -> part.throughMs() != Long.MIN_VALUE)
-                .collect(Collectors.toMap(part -> (long) part.shardId(), LogObject.ShardPart::throughMs));
+                .collect(Collectors.toMap(part -> (long) part.shardId(), LogObject.ShardPart::throughMs, Math::max));
         boolean hasAllShards = head.catalog().firstUses().stream()
                 .map(StreamCatalog.Moment::key)
                 .allMatch(shardId -> shardId % sliceCount != sliceIndex || endMsByShardId.containsKey(shardId));
@@ -100,15 +120,26 @@ public final class Archive {
         return new ArchiveStream(objects, sliceIndex);
     }
 
-    private ArchiveView readView(TaskRunner runner) throws IOException {
-        Map<Integer, ArchiveStream.Head> headsBySliceIndex = new ConcurrentSkipListMap<>();
-        runner.runTasks(IntStream.range(0, sliceCount).boxed().toList(), sliceIndex -> {
-            ArchiveStream.Head head = getStream(sliceIndex).readHead();
-            if (head != null) {
-                headsBySliceIndex.put(sliceIndex, head);
+    /** Throws if the store has been emptied, unmounted or given to another archive. */
+    void requireDescriptor() throws IOException {
+        Descriptor stored = readDescriptor(objects.store());
+        if (!stored.equals(new Descriptor(objects.clusterId(), sliceCount))) {
+            throw objects.createDamageError(DESCRIPTOR_NAME, "it now has " + stored);
+        }
+    }
+
+    /** A full store refuses the probe, and the worker of an existing archive must still start to prune it. */
+    private static boolean ignoresConditionalWrites(ObjectStore store, boolean archiveExists) throws IOException {
+        try {
+            store.createObject(PROBE_NAME, new byte[1]);
+            return store.createObject(PROBE_NAME, new byte[1]);
+        } catch (IOException e) {
+            if (!archiveExists) {
+                throw e;
             }
-        });
-        return new ArchiveView(List.copyOf(headsBySliceIndex.values()), sliceCount);
+            LOGGER.warn("The store refuses object={}: {}", PROBE_NAME, e.getMessage());
+            return false;
+        }
     }
 
     private static Descriptor readDescriptor(ObjectStore store) throws IOException {

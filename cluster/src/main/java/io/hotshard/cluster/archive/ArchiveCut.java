@@ -25,10 +25,13 @@ public final class ArchiveCut implements AutoCloseable {
     private final ArchiveObjects objects;
     private final ArchiveView view;
     private final long timeMs;
+    private final boolean verifiesObjects;
     private final Map<Integer, LogWindow> windowsByShardId = new TreeMap<>();
     private final Map<String, LogObject> headersByName = new ConcurrentHashMap<>();
 
-    ArchiveCut(ArchiveObjects objects, ArchiveView view, long timeMs) {
+    /** verifiesObjects makes {@link #writeBackup} read all that a restore will. */
+    ArchiveCut(ArchiveObjects objects, ArchiveView view, long timeMs, boolean verifiesObjects) {
+        this.verifiesObjects = verifiesObjects;
         this.objects = objects;
         this.view = view;
         this.timeMs = timeMs;
@@ -73,6 +76,11 @@ public final class ArchiveCut implements AutoCloseable {
             }
             ArchiveReference reference =
                     new ArchiveReference(objects.store().getLocation(), objects.clusterId(), references);
+            if (verifiesObjects) {
+                for (int shardId : windowsByShardId.keySet()) {
+                    new ArchivedShardReader(objects.store(), reference, shardId, runner).verifyObjects(_ -> {});
+                }
+            }
             BackupManifest manifest = new BackupPublisher(shards).writeFiles(files, backupId, attachments, reference);
             manifest.publishFile(files);
             return manifest;

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.archive;
 
+import io.hotshard.api.Empty;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codecs;
@@ -50,6 +51,11 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
         }
     }
 
+    /** Verifies the block with which bytes start, whatever its type. */
+    void verifyBlock(String name, byte[] bytes) throws IOException {
+        decodeBlock(name, Empty.class, bytes);
+    }
+
     /** Returns the size of the block with which bytes start. */
     int readBlockBytes(String name, byte[] bytes) throws IOException {
         int length = bytes.length < BLOCK_HEADER_BYTES ? -1 : new ByteReader(bytes).readInt();
@@ -62,8 +68,8 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
     byte[] readBytes(String name, int offset, int maxLength) throws IOException {
         byte[] bytes = store.readObject(name, offset, maxLength);
         if (bytes == null) {
-            throw new IOException("object=" + name + " is missing from the archive "
-                    + store.getLocation().uri());
+            throw new DamagedObjectException(
+                    name, "is missing from the archive " + store.getLocation().uri());
         }
         return bytes;
     }
@@ -80,14 +86,24 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
         }
     }
 
+    /** name must determine bytes, so an object with other content is damaged. */
+    void replaceContent(String name, byte[] bytes) throws IOException {
+        try {
+            writeContent(name, bytes);
+        } catch (DamagedObjectException _) {
+            store.deleteObject(name);
+            writeContent(name, bytes);
+        }
+    }
+
     /** Returns false if the object exists with other content. An earlier attempt can have created it unnoticed. */
     boolean createObject(String name, byte[] content) throws IOException {
         return store.createObject(name, content) || Arrays.equals(content, readBytes(name, 0, Integer.MAX_VALUE));
     }
 
-    IOException createDamageError(String name, String reason) {
-        return new IOException(
-                "object=" + name + " of the archive " + store.getLocation().uri() + " is damaged: " + reason);
+    DamagedObjectException createDamageError(String name, String reason) {
+        return new DamagedObjectException(
+                name, "of the archive " + store.getLocation().uri() + " is damaged: " + reason);
     }
 
     private int computeSalt(String name) {

@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restorableIntervals oldest first
  * @param lagMs the time since the end of the last interval, or null if there is none
+ * @param damagedObjects some of the objects that are missing or damaged; the intervals omit the times that need any of those
+ * @param hasReadAllObjects if false, the older objects were only listed, unless a worker has marked them as damaged
  */
 public record ArchiveStatus(
         List<Interval> restorableIntervals,
         List<Deploy> deploys,
-        @Nullable Long lagMs) {
+        @Nullable Long lagMs,
+        List<String> damagedObjects,
+        boolean hasReadAllObjects) {
     /** Both ends are included. */
     public record Interval(long startMs, long endMs) {
         public boolean containsTime(long timeMs) {

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.archive;
 
+import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.backup.TaskRunner;
 import java.io.IOException;
 import java.util.List;
@@ -17,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * slice-I/log/GROUP/SEQUENCE                 a {@link LogObject}; groups keep every listing short
  * slice-I/bases/SEQUENCE-ID/FILE-NUMBER      a batch of a base that began before the log object SEQUENCE
+ * slice-I/damaged/NAME                       tells readers to verify the object NAME, in which + stands for /
  * </pre>
  */
 record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
     static final long NO_SEQUENCE = -1;
 
-    private static final int GROUP_SIZE = 1000;
+    static final int GROUP_SIZE = 1000;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{12}");
 
     /** A slice's last object, with the checkpoint and the catalog that apply to it. */
@@ -36,6 +38,45 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
         return getBasesDirectory() + "/" + formatNumber(startSequence) + "-" + Long.toHexString(baseId);
     }
 
+    /** Returns NO_SEQUENCE unless name is that of a log object. */
+    long parseLogName(String name) {
+        String lastSegment = name.substring(name.lastIndexOf('/') + 1);
+        return name.startsWith(getLogDirectory() + "/")
+                        && NUMBER.matcher(lastSegment).matches()
+                ? Long.parseLong(lastSegment)
+                : NO_SEQUENCE;
+    }
+
+    /** Returns null for an empty base. */
+    static @Nullable String findDirectory(Base base) {
+        return base.files() == null ? null : getParentName(base.files().scan().name());
+    }
+
+    boolean isRetained(String name, StreamCatalog catalog) {
+        if (name.startsWith(getBasesDirectory() + "/")) {
+            return listBaseDirectories(catalog).contains(getParentName(name));
+        }
+        return parseLogName(name) >= catalog.firstSequence()
+                || catalog.applications().stream()
+                        .flatMap(application -> application.files().stream())
+                        .anyMatch(file -> file.objectName().equals(name));
+    }
+
+    void markDamage(String name) throws IOException {
+        objects.store().createObject(getMarkerName(name), new byte[1]);
+    }
+
+    void deleteMarker(String name) throws IOException {
+        objects.store().deleteObject(getMarkerName(name));
+    }
+
+    /** Returns the names that {@link #markDamage} has received. */
+    List<String> listMarkedNames() throws IOException {
+        return objects.store().listNames(getMarkersDirectory()).stream()
+                .map(marker -> marker.replace('+', '/'))
+                .toList();
+    }
+
     LogObject readHeader(long sequence) throws IOException {
         return LogObject.readHeader(objects, getLogName(sequence));
     }
@@ -44,19 +85,40 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
     @Nullable
     Head readHead() throws IOException {
         long sequence = findLastSequence();
-        if (sequence == NO_SEQUENCE) {
-            return null;
+        return sequence == NO_SEQUENCE ? null : readHeadAt(sequence);
+    }
+
+    /** Returns the last head that is readable, or null, and adds the objects that spoil the later ones to damage. */
+    @Nullable
+    Head findIntactHead(ObjectDamage damage) throws IOException {
+        for (long sequence = findLastSequence(); sequence != NO_SEQUENCE; ) {
+            try {
+                return readHeadAt(sequence);
+            } catch (DamagedObjectException e) {
+                damage.recordDamage(e.getObjectName());
+                sequence = findLastSequenceBefore(Math.min(sequence, parseLogName(e.getObjectName())));
+            }
         }
+        return null;
+    }
+
+    long findLastSequence() throws IOException {
+        return findLastSequenceBefore(Long.MAX_VALUE);
+    }
+
+    private Head readHeadAt(long sequence) throws IOException {
         LogObject last = readHeader(sequence);
         LogObject checkpoint = readHeader(last.header().checkpointSequence());
         return new Head(this, last, checkpoint, checkpoint.readCatalog());
     }
 
-    long findLastSequence() throws IOException {
+    private long findLastSequenceBefore(long endSequence) throws IOException {
         for (long group : listNumbers(getLogDirectory()).reversed()) {
-            List<Long> sequences = listGroup(group);
-            if (!sequences.isEmpty()) {
-                return sequences.getLast();
+            List<Long> sequences = group * GROUP_SIZE < endSequence ? listGroup(group) : List.of();
+            for (long sequence : sequences.reversed()) {
+                if (sequence < endSequence) {
+                    return sequence;
+                }
             }
         }
         return NO_SEQUENCE;
@@ -74,24 +136,29 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
                         sequence -> store.deleteObject(getLogName(sequence)));
             }
         }
-        Set<String> usedDirectories = catalog.chains().stream()
-                .flatMap(chain -> chain.bases().stream())
-                .flatMap(base -> Stream.ofNullable(base.files()))
-                .map(files ->
-                        files.scan().name().substring(0, files.scan().name().lastIndexOf('/')))
-                .collect(Collectors.toSet());
+        Set<String> usedDirectories = listBaseDirectories(catalog);
         for (String baseName : store.listNames(getBasesDirectory())) {
             String directory = getBasesDirectory() + "/" + baseName;
             Matcher startSequence = NUMBER.matcher(baseName);
             if (startSequence.lookingAt()
                     && Long.parseLong(startSequence.group()) < minPendingSequence
                     && !usedDirectories.contains(directory)) {
-                runner.runTasks(store.listNames(directory), name -> store.deleteObject(directory + "/" + name));
+                deleteDirectory(directory, runner);
+            }
+        }
+        for (String name : listMarkedNames()) {
+            if (!isRetained(name, catalog)) {
+                deleteMarker(name);
             }
         }
     }
 
-    private List<Long> listGroup(long group) throws IOException {
+    void deleteDirectory(String directory, TaskRunner runner) throws IOException {
+        runner.runTasks(
+                objects.store().listNames(directory), name -> objects.store().deleteObject(directory + "/" + name));
+    }
+
+    List<Long> listGroup(long group) throws IOException {
         return listNumbers(getLogDirectory() + "/" + formatNumber(group));
     }
 
@@ -108,6 +175,25 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
 
     private String getBasesDirectory() {
         return "slice-" + sliceIndex + "/bases";
+    }
+
+    private String getMarkersDirectory() {
+        return "slice-" + sliceIndex + "/damaged";
+    }
+
+    private String getMarkerName(String name) {
+        return getMarkersDirectory() + "/" + name.replace('/', '+');
+    }
+
+    private static Set<String> listBaseDirectories(StreamCatalog catalog) {
+        return catalog.chains().stream()
+                .flatMap(chain -> chain.bases().stream())
+                .flatMap(base -> Stream.ofNullable(findDirectory(base)))
+                .collect(Collectors.toSet());
+    }
+
+    private static String getParentName(String name) {
+        return name.substring(0, name.lastIndexOf('/'));
     }
 
     private static String formatNumber(long number) {

@@ -4,7 +4,6 @@ import io.hotshard.cluster.archive.ArchiveStatus.Interval;
 import io.hotshard.cluster.archive.ArchiveStream.Head;
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
-import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,36 +19,33 @@ final class ArchiveView {
     /** A chain, with its last object and the times at which a cut can use it. */
     record ChainView(ArchiveStream stream, Chain chain, long lastSequence, Interval interval) {}
 
+    private static final Interval ALL_TIMES = new Interval(Long.MIN_VALUE, Long.MAX_VALUE);
+
     private final List<Head> heads;
+    private final Function<Head, ObjectDamage> damageSource;
     private final boolean hasAllSlices;
     private final Map<Integer, List<ChainView>> chainsByShardId = new TreeMap<>();
     private final Map<Long, Long> firstUseMsByShardId;
     private final Map<Long, Long> abandonedMsByShardId;
 
-    ArchiveView(List<Head> heads, int sliceCount) throws IOException {
+    /** The view omits the times that need an object of damageSource. */
+    ArchiveView(List<Head> heads, int sliceCount, Function<Head, ObjectDamage> damageSource) throws IOException {
         this.heads = heads;
+        this.damageSource = damageSource;
         hasAllSlices = heads.size() == sliceCount;
         firstUseMsByShardId = mergeMoments(StreamCatalog::firstUses);
         abandonedMsByShardId = mergeMoments(StreamCatalog::abandonments);
         for (Head head : heads) {
+            ChainSplitter splitter = new ChainSplitter(head, damageSource.apply(head));
             for (Chain chain : head.catalog().chains()) {
-                ChainEnd end = chain.end() != null
-                        ? chain.end()
-                        : new ChainEnd(
-                                head.last().header().sequence(),
-                                head.last()
-                                        .getPart(chain.shardId(), chain.chainId())
-                                        .throughMs());
-                long startMs = findFirstBaseTimeMs(chain) + 1;
-                long endMs = TimeReversal.raiseTime(chain.timeReversals(), Long.MAX_VALUE, end.throughMs());
                 chainsByShardId
                         .computeIfAbsent(chain.shardId(), _ -> new ArrayList<>())
-                        .add(new ChainView(head.stream(), chain, end.sequence(), new Interval(startMs, endMs)));
+                        .addAll(splitter.splitChain(chain));
             }
         }
     }
 
-    ArchiveStatus createStatus(long nowMs) {
+    ArchiveStatus createStatus(long nowMs, List<String> damagedObjects, boolean hasReadAllObjects) {
         List<Interval> intervals = listIntervals();
         List<ArchiveStatus.Deploy> deploys = mergeMoments(StreamCatalog::deploys).entrySet().stream()
                 .filter(entry -> entry.getValue() != StreamCatalog.UNKNOWN_TIME)
@@ -60,12 +56,14 @@ final class ArchiveView {
                 deploys,
                 intervals.isEmpty()
                         ? null
-                        : Math.max(0, nowMs - intervals.getLast().endMs()));
+                        : Math.max(0, nowMs - intervals.getLast().endMs()),
+                damagedObjects,
+                hasReadAllObjects);
     }
 
     /** Returns the times at which every shard that is in use has a chain. */
     List<Interval> listIntervals() {
-        List<Interval> intervals = hasAllSlices ? List.of(new Interval(Long.MIN_VALUE, Long.MAX_VALUE)) : List.of();
+        List<Interval> intervals = hasAllSlices ? List.of(ALL_TIMES) : List.of();
         for (Map.Entry<Long, Long> firstUse : firstUseMsByShardId.entrySet()) {
             List<Interval> covered = new ArrayList<>();
             covered.add(new Interval(Long.MIN_VALUE + 1, firstUse.getValue()));
@@ -78,6 +76,13 @@ final class ArchiveView {
             }
             intervals = intersectIntervals(intervals, mergeIntervals(covered));
         }
+        for (Head head : heads) {
+            for (ArchivedApplication application : head.catalog().applications()) {
+                if (damageSource.apply(head).affectsApplication(application)) {
+                    intervals = intersectIntervals(intervals, listTimesWithout(application, head.catalog()));
+                }
+            }
+        }
         // Before the first chain, only the ranges of the directory are known to be in use.
         long firstMs = chainsByShardId.values().stream()
                 .flatMap(List::stream)
@@ -86,6 +91,10 @@ final class ArchiveView {
                 .min()
                 .orElse(Long.MAX_VALUE);
         return intersectIntervals(intervals, List.of(new Interval(firstMs, Long.MAX_VALUE - 1)));
+    }
+
+    boolean containsTime(long timeMs) {
+        return listIntervals().stream().anyMatch(interval -> interval.containsTime(timeMs));
     }
 
     /** Returns each shard's last chain that covers timeMs. */
@@ -114,12 +123,44 @@ final class ArchiveView {
         return heads.getFirst().catalog().isolatedPartitions();
     }
 
-    /** A later base has the least time if the first was copied while the clocks were ahead. */
-    private static long findFirstBaseTimeMs(Chain chain) {
-        return chain.bases().stream()
-                .skip(1)
-                .mapToLong(base -> TimeReversal.raiseTime(chain.timeReversals(), base.index(), base.timeMs()))
-                .reduce(chain.bases().getFirst().timeMs(), Math::min);
+    /** Returns times whose cuts certainly have another application. The deploy times of an earlier numbering are lost. */
+    private List<Interval> listTimesWithout(ArchivedApplication application, StreamCatalog catalog) {
+        long startMs = application.numberingStartMs();
+        long endMs = catalog.applications().stream()
+                .skip(catalog.applications().indexOf(application))
+                .mapToLong(ArchivedApplication::numberingStartMs)
+                .filter(numberingStartMs -> numberingStartMs != application.numberingStartMs())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        if (endMs == Long.MAX_VALUE) {
+            long previousVersion = streamValidApplications(catalog, Long.MAX_VALUE)
+                    .mapToLong(ArchivedApplication::version)
+                    .filter(version -> version < application.version())
+                    .max()
+                    .orElse(Long.MIN_VALUE);
+            // A version whose deploy has no time was first seen in the base of some chain.
+            long lastChainStartMs = heads.stream()
+                    .flatMap(head -> head.catalog().chains().stream())
+                    .mapToLong(chain -> chain.bases().getFirst().timeMs())
+                    .reduce(Long.MIN_VALUE, Math::max);
+            long firstDeployMs = Long.MAX_VALUE;
+            for (Map.Entry<Long, Long> deploy :
+                    mergeMoments(StreamCatalog::deploys).entrySet()) {
+                if (deploy.getKey() > application.version()) {
+                    endMs = Math.min(
+                            endMs,
+                            deploy.getValue() == StreamCatalog.UNKNOWN_TIME ? lastChainStartMs : deploy.getValue());
+                } else if (deploy.getKey() > previousVersion) {
+                    firstDeployMs = Math.min(firstDeployMs, deploy.getValue());
+                }
+            }
+            if (previousVersion != Long.MIN_VALUE && firstDeployMs != Long.MAX_VALUE) {
+                startMs = Math.max(startMs, firstDeployMs);
+            }
+        }
+        return mergeIntervals(List.of(
+                new Interval(Long.MIN_VALUE + 1, startMs),
+                new Interval(endMs == Long.MAX_VALUE ? endMs : endMs + 1, Long.MAX_VALUE)));
     }
 
     private static Stream<ArchivedApplication> streamValidApplications(StreamCatalog catalog, long timeMs) {

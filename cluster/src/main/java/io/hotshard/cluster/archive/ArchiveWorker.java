@@ -1,6 +1,7 @@
 package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.archive.LogObject.ShardPart;
+import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
@@ -21,29 +22,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Archives the shards of one slice. The caller repeats its four steps, each on a thread of its own if it likes. All state
+ * Archives the shards of one slice. The caller repeats its five steps, each on a thread of its own if it likes. All state
  * is in the archive, so after an exception from {@link #archiveLog}, a new worker continues. See journal/design/archive.md.
  */
 public final class ArchiveWorker implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWorker.class);
 
     /** A shard's time goes back by more than this only if it was wrong. */
-    private static final long MAX_CLOCK_ERROR_MS = 60_000;
+    static final long MAX_CLOCK_ERROR_MS = 60_000;
 
-    /** Another worker of the same slice has created the object that was due. */
+    /** The slice no longer ends with this worker's last object. */
     public static final class SupersededException extends IOException {
-        SupersededException(String objectName) {
-            super("another worker has written object=" + objectName);
+        SupersededException(String message) {
+            super(message);
         }
     }
 
@@ -58,9 +57,7 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
-    /** The last object that this worker has written. The bases that it lacks began at minPendingSequence or later. */
-    private record Written(long sequence, StreamCatalog catalog, long minPendingSequence) {}
-
+    private final Archive archive;
     private final Resources resources;
     private final ArchiveOptions options;
     private final long workerId;
@@ -71,16 +68,24 @@ public final class ArchiveWorker implements AutoCloseable {
     private final CatalogEditor catalog;
     private final RateLimitedLog failureLog = new RateLimitedLog(LOGGER::warn, "The archive lags");
     private final Map<Integer, ChainTail> tailsByShardId = new TreeMap<>();
-    private final Map<Integer, LogFetcher> fetchersByShardId = new ConcurrentHashMap<>();
+    private final Backfills backfills;
+    private final ObjectDamage damage;
+    private final ObjectScrubber scrubber;
+    private final StreamWriter writer;
     private long sequence;
     private long checkpointSequence;
     private long lastRoundNs;
     private volatile boolean isBusy = true;
-    private volatile @Nullable Written written;
+    private boolean isPruningDue;
+    private volatile StoredLog stored;
+
+    /** Until then, another worker can be active. */
+    private volatile boolean hasWritten;
 
     /** workerId must be random. */
     public ArchiveWorker(Archive archive, Resources resources, ArchiveOptions options, long workerId)
             throws IOException {
+        this.archive = archive;
         this.resources = resources;
         this.options = options;
         this.workerId = workerId;
@@ -90,11 +95,18 @@ public final class ArchiveWorker implements AutoCloseable {
                 new ShardClient(resources.baseEnvironment(), options.backup().timeoutNs());
         bases = new BaseCopier(resources.baseEnvironment(), baseClient, stream, options, workerId);
         lastRoundNs = resources.logEnvironment().getMonotonicNs();
+        damage = new ObjectDamage(stream);
+        writer = new StreamWriter(stream, resources.logEnvironment(), logClient, this::reclaimSpace);
+        archive.requireDescriptor();
         ArchiveStream.Head head = stream.readHead();
-        catalog = new CatalogEditor(head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog());
+        StreamCatalog storedCatalog = head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog();
+        catalog = new CatalogEditor(storedCatalog);
+        backfills = new Backfills(catalog);
         if (head != null) {
             resumeChains(head);
         }
+        stored = new StoredLog(sequence - 1, checkpointSequence, storedCatalog, sequence);
+        scrubber = new ObjectScrubber(stream, damage, resources.baseEnvironment(), () -> stored);
     }
 
     /** Writes the next log object. Returns whether more entries are waiting. */
@@ -124,11 +136,21 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
     public void deleteUnusedObjects() throws IOException {
-        Written last = written;
+        StoredLog last = stored;
         // A worker that was suspended for long can have reused the number of a deleted object.
-        if (last != null
-                && stream.findLastSequence() <= Objects.requireNonNull(written).sequence() + 1) {
+        if (hasWritten && stream.findLastSequence() <= stored.sequence() + 1) {
             stream.deleteUnusedObjects(last.catalog(), last.minPendingSequence(), resources.baseEnvironment());
+        }
+    }
+
+    /**
+     * Searches a few stored objects for damage, which {@link #archiveLog} then repairs with a new base or application. Throws
+     * DamagedObjectException only if the store no longer has this archive.
+     */
+    public void verifyObjects() throws IOException {
+        archive.requireDescriptor();
+        if (hasWritten) {
+            scrubber.runStep();
         }
     }
 
@@ -136,6 +158,7 @@ public final class ArchiveWorker implements AutoCloseable {
     @Override
     public void close() {
         tailsByShardId.values().forEach(ChainTail::close);
+        backfills.close();
         bases.close();
     }
 
@@ -151,15 +174,25 @@ public final class ArchiveWorker implements AutoCloseable {
     private void resumeChains(ArchiveStream.Head head) throws IOException {
         checkpointSequence = head.checkpoint().header().sequence();
         for (Chain chain : head.catalog().chains()) {
-            if (chain.end() == null) {
+            if (chain.end() == null || head.last().findPart(chain.shardId(), chain.chainId()) != null) {
                 ShardPart part = head.checkpoint().getPart(chain.shardId(), chain.chainId());
-                addTail(part, head.checkpoint().readSystemRows(part));
+                ChainTail tail = createTail(part, head.checkpoint().readSystemRows(part));
+                if (chain.end() == null) {
+                    tailsByShardId.put(chain.shardId(), tail);
+                } else {
+                    backfills.addTail(tail);
+                }
             }
         }
         for (sequence = checkpointSequence + 1; sequence <= head.last().header().sequence(); sequence++) {
             LogObject object = stream.readHeader(sequence);
-            resources.logEnvironment().runTasks(tailsByShardId.values(), tail -> tail.replayObject(object));
+            resources.logEnvironment().runTasks(listAllTails(), tail -> tail.replayObject(object));
         }
+    }
+
+    private List<ChainTail> listAllTails() {
+        return Stream.concat(tailsByShardId.values().stream(), backfills.listTails().stream())
+                .toList();
     }
 
     private void planShard(int shardId) {
@@ -167,9 +200,9 @@ public final class ArchiveWorker implements AutoCloseable {
         if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
             catalog.recordAbandonment(shardId, resources.wallTimeMs().getAsLong());
             bases.endRequest(shardId);
-            if (tail != null) {
-                tail.endChain("the shard was abandoned");
-            }
+            listAllTails().stream()
+                    .filter(other -> other.getShardId() == shardId)
+                    .forEach(other -> other.endChain("the shard was abandoned"));
         } else if (tail == null && catalog.isNewShard(shardId)) {
             Base emptyBase =
                     new Base(null, 0, Long.MIN_VALUE, resources.wallTimeMs().getAsLong(), sequence, 0);
@@ -187,7 +220,31 @@ public final class ArchiveWorker implements AutoCloseable {
         long replayBytes =
                 tail.getLogBytes() - base.logBytes() + (sequence - base.logSequence()) * options.objectCostBytes();
         boolean isBaseInFuture = base.timeMs() > tail.getThroughMs() + MAX_CLOCK_ERROR_MS;
-        return isBaseInFuture || replayBytes > Math.max(options.minRenewalBytes(), base.getSizeBytes());
+        // A new base needs the log from the last checkpoint on.
+        boolean repairsDamage = damage.affectsFilesOrLog(base) && !hasDamageSinceCheckpoint();
+        return isBaseInFuture
+                || repairsDamage
+                || replayBytes > Math.max(options.minRenewalBytes(), base.getSizeBytes());
+    }
+
+    private boolean hasDamageSinceCheckpoint() {
+        return damage.findFirstSequence(checkpointSequence) != Long.MAX_VALUE;
+    }
+
+    private boolean isApplicationDamaged() {
+        ArchivedApplication application = catalog.findLastApplication();
+        return application != null && damage.affectsApplication(application);
+    }
+
+    /** Returns 0 unless the shard's latest archived time is known to be restorable. */
+    private long getRestorableTimeMs(int shardId) {
+        ChainTail tail = tailsByShardId.get(shardId);
+        boolean isRestorable = tail != null
+                && scrubber.hasCheckedLatest()
+                && !isApplicationDamaged()
+                && !damage.affectsFilesOrLog(
+                        catalog.getOpenChain(shardId).bases().getLast());
+        return isRestorable ? Objects.requireNonNull(tail).getArchivedTimeMs() : 0;
     }
 
     /** A chain's first object has no entries, so that its system rows are those of the base. */
@@ -198,13 +255,12 @@ public final class ArchiveWorker implements AutoCloseable {
         List<ChainTail> tails = tailsByShardId.values().stream()
                 .filter(tail -> tail.getEndReason() == null && tail.getChainId() < sequence)
                 .toList();
-        environment.runTasks(tails, tail -> {
-            LogFetcher fetcher = fetchersByShardId.computeIfAbsent(
-                    tail.getShardId(),
-                    shardId -> new LogFetcher(
-                            environment, logClient, shardId, options.backup().chunkBytes()));
+        List<ChainTail> dueTails = Stream.concat(tails.stream(), backfills.listDueTails(sequence).stream())
+                .toList();
+        environment.runTasks(dueTails, tail -> {
             try {
-                isBehind.compareAndSet(false, tail.fetchEntries(fetcher, logClient, remainingBytes));
+                isBehind.compareAndSet(
+                        false, tail.fetchEntries(logClient, remainingBytes, getRestorableTimeMs(tail.getShardId())));
             } catch (IOException e) {
                 // Throws if the worker is stopping.
                 environment.sleepFor(0);
@@ -258,11 +314,16 @@ public final class ArchiveWorker implements AutoCloseable {
         Base base = chain.bases().getFirst();
         ShardPart start = new ShardPart(chain.shardId(), sequence, base.index(), 0, base.timeMs(), 0, null, null);
         catalog.addChain(chain);
-        addTail(start, systemRows);
+        tailsByShardId.put(chain.shardId(), createTail(start, systemRows));
     }
 
-    private void addTail(ShardPart start, byte[] systemRows) {
-        tailsByShardId.put(start.shardId(), new ChainTail(start, systemRows, catalog, resources.wallTimeMs()));
+    private ChainTail createTail(ShardPart start, byte[] systemRows) {
+        LogFetcher fetcher = new LogFetcher(
+                resources.logEnvironment(),
+                logClient,
+                start.shardId(),
+                options.backup().chunkBytes());
+        return new ChainTail(start, systemRows, catalog, fetcher, resources.wallTimeMs());
     }
 
     /**
@@ -273,18 +334,18 @@ public final class ArchiveWorker implements AutoCloseable {
         List<ChainTail> copiedTails = tailsByShardId.values().stream()
                 .filter(tail -> tail.getChainId() == sequence && tail.getIndex() > 0)
                 .toList();
-        long version = tailsByShardId.values().stream()
+        long version = listAllTails().stream()
                 .filter(tail -> tail.hasUnwrittenEntries() || copiedTails.contains(tail))
                 .mapToLong(ChainTail::getCatalogVersion)
                 .max()
                 .orElse(0);
-        if (copiedTails.isEmpty() && catalog.hasApplication(version)) {
+        if (copiedTails.isEmpty() && !isApplicationDamaged() && catalog.hasApplication(version)) {
             return;
         }
         long timeMs = copiedTails.stream()
                 .mapToLong(ChainTail::getThroughMs)
                 .reduce(resources.wallTimeMs().getAsLong(), Math::min);
-        logClient.retryUntilTimeout("the application", () -> {
+        writer.retryWrite("the application", () -> {
             ApplicationSource.ApplicationFiles application =
                     resources.application().fetchApplication();
             if (application.version() < version) {
@@ -304,7 +365,8 @@ public final class ArchiveWorker implements AutoCloseable {
                 application.attachmentsByName().entrySet()) {
             byte[] content = attachment.getValue().readContent();
             String objectName = "applications/" + Blob.computeDigest(content);
-            stream.objects().writeContent(objectName, content);
+            stream.objects().replaceContent(objectName, content);
+            damage.forgetDamage(objectName);
             files.add(new ArchivedFile(attachment.getKey(), objectName));
         }
         return files;
@@ -314,7 +376,7 @@ public final class ArchiveWorker implements AutoCloseable {
         tailsByShardId.forEach((shardId, tail) ->
                 catalog.updateOpenChain(shardId, chain -> chain.withTimeReversals(tail.getTimeReversals())));
         List<ChainTail> endedTails = tailsByShardId.values().stream()
-                .filter(tail -> tail.getEndReason() != null)
+                .filter(tail -> tail.getEndReason() != null || tail.suspectsExpiry())
                 .toList();
         for (ChainTail tail : endedTails) {
             catalog.updateOpenChain(
@@ -322,20 +384,29 @@ public final class ArchiveWorker implements AutoCloseable {
             LOGGER.warn(
                     "No later time is restorable until shardId={} has a new base: {}",
                     tail.getShardId(),
-                    tail.getEndReason());
+                    Objects.requireNonNullElse(
+                            tail.getEndReason(),
+                            "only an unavailable replica can have the next entry; the gap closes if it returns"));
         }
+        backfills.updateCatalog(sequence);
         List<BaseCopier.Request> requests = bases.listRequests();
-        boolean isCheckpointDue = sequence - checkpointSequence >= options.checkpointInterval();
+        boolean isCheckpointDue = sequence - checkpointSequence >= options.checkpointInterval()
+                || isPruningDue
+                || hasDamageSinceCheckpoint();
         if (isCheckpointDue) {
-            pruneCatalog(requests);
+            pruneCatalog(
+                    catalog,
+                    requests.stream()
+                            .mapToLong(BaseCopier.Request::checkpointSequence)
+                            .reduce(sequence, Math::min));
+            backfills.removePrunedTails();
+            isPruningDue = false;
         }
         StreamCatalog nextCatalog = catalog.createCatalog(IsolationList.formatEntries(logClient.getState()));
-        Written last = written;
-        boolean isCheckpoint = isCheckpointDue || last == null || !nextCatalog.equals(last.catalog());
+        boolean isCheckpoint = isCheckpointDue || !hasWritten || !nextCatalog.equals(stored.catalog());
         checkpointSequence = isCheckpoint ? sequence : checkpointSequence;
-        String name = stream.getLogName(sequence);
-        LogObject.Builder object = new LogObject.Builder(stream.objects(), name);
-        List<ShardPart> parts = tailsByShardId.values().stream()
+        LogObject.Builder object = new LogObject.Builder(stream.objects(), stream.getLogName(sequence));
+        List<ShardPart> parts = listAllTails().stream()
                 .map(tail -> tail.addBlocks(object, isCheckpoint))
                 .toList();
         byte[] content = object.encodeObject(new LogObject.Header(
@@ -344,29 +415,41 @@ public final class ArchiveWorker implements AutoCloseable {
                 checkpointSequence,
                 parts,
                 isCheckpoint ? object.addBlock(StreamCatalog.class, nextCatalog) : null));
-        if (!logClient.retryUntilTimeout("the archive", () -> stream.objects().createObject(name, content))) {
-            throw new SupersededException(name);
-        }
+        writer.writeLogObject(sequence, content);
         long minPendingSequence =
                 requests.stream().mapToLong(BaseCopier.Request::startSequence).reduce(sequence + 1, Math::min);
-        written = new Written(sequence++, nextCatalog, minPendingSequence);
-        tailsByShardId.values().forEach(ChainTail::markWritten);
+        stored = new StoredLog(sequence++, checkpointSequence, nextCatalog, minPendingSequence);
+        hasWritten = true;
+        listAllTails().forEach(ChainTail::markWritten);
         for (ChainTail tail : endedTails) {
             tailsByShardId.remove(tail.getShardId());
-            tail.close();
+            backfills.addTail(tail);
+        }
+        backfills.removeCompleteTails();
+    }
+
+    /**
+     * Deletes what has expired before any object records that, since a full store accepts none. Readers find by their
+     * listings that those times are gone.
+     */
+    private void reclaimSpace() throws IOException {
+        StoredLog last = stored;
+        if (stream.findLastSequence() == last.sequence()) {
+            CatalogEditor pruned = new CatalogEditor(last.catalog());
+            pruneCatalog(pruned, last.checkpointSequence());
+            isPruningDue = true;
+            stream.deleteUnusedObjects(
+                    pruned.createCatalog(List.of()), last.minPendingSequence(), resources.logEnvironment());
         }
     }
 
     /** The retention period ends at the slice's last restorable time, so neither an outage nor one wrong clock shortens it. */
-    private void pruneCatalog(List<BaseCopier.Request> requests) {
+    private void pruneCatalog(CatalogEditor editor, long minPendingSequence) {
         long endMs = tailsByShardId.values().stream()
                 .mapToLong(ChainTail::getThroughMs)
                 .reduce(resources.wallTimeMs().getAsLong(), Math::min);
-        long minPendingSequence = requests.stream()
-                .mapToLong(BaseCopier.Request::checkpointSequence)
-                .reduce(sequence, Math::min);
         if (endMs > options.retentionMs()) {
-            catalog.pruneChains(endMs - options.retentionMs(), minPendingSequence);
+            editor.pruneChains(endMs - options.retentionMs(), minPendingSequence);
         }
     }
 }

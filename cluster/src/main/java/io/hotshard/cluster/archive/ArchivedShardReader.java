@@ -15,8 +15,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
@@ -117,14 +118,23 @@ public final class ArchivedShardReader {
         }
     }
 
+    /** Ends before a damaged object other than the first, since the cut may not need that. */
     private Collection<FetchedPart> fetchParts(long firstSequence, long lastSequence) throws IOException {
-        Map<Long, FetchedPart> partsBySequence = new ConcurrentSkipListMap<>();
+        NavigableMap<Long, FetchedPart> partsBySequence = new ConcurrentSkipListMap<>();
+        AtomicLong endSequence = new AtomicLong(lastSequence + 1);
         runner.runTasks(
                 LongStream.rangeClosed(firstSequence, lastSequence).boxed().toList(), sequence -> {
-                    LogObject object = stream.readHeader(sequence);
-                    ShardPart part = object.getPart(shard.shardId(), shard.chainId());
-                    partsBySequence.put(sequence, new FetchedPart(object, part, object.readAllEntries(part)));
+                    try {
+                        LogObject object = stream.readHeader(sequence);
+                        ShardPart part = object.getPart(shard.shardId(), shard.chainId());
+                        partsBySequence.put(sequence, new FetchedPart(object, part, object.readAllEntries(part)));
+                    } catch (DamagedObjectException e) {
+                        if (sequence == firstSequence) {
+                            throw e;
+                        }
+                        endSequence.accumulateAndGet(sequence, Math::min);
+                    }
                 });
-        return partsBySequence.values();
+        return partsBySequence.headMap(endSequence.get()).values();
     }
 }

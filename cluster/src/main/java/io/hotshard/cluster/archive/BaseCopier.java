@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class BaseCopier implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BaseCopier.class);
     private static final int MAX_CONCURRENT_COPIES = 32;
+    private static final int MAX_STORE_FAILURE_COUNT = 3;
 
     /**
      * A shard's need for a base. A failed copy leaves it pending.
@@ -33,6 +34,9 @@ final class BaseCopier implements AutoCloseable {
      * @param logBytes the chain's size, or 0
      */
     record Request(int shardId, long startSequence, long checkpointSequence, long logBytes) {}
+
+    /** The copies of one request that have failed in the store. */
+    private record StoreFailures(long firstTimeNs, int failureCount) {}
 
     private final BackupEnvironment environment;
     private final ShardClient client;
@@ -45,6 +49,8 @@ final class BaseCopier implements AutoCloseable {
     private final Map<Integer, BaseCopy> copiesByShardId = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> failedNodeIdsByShardId = new ConcurrentHashMap<>();
     private final Map<Integer, BaseCopy.Result> resultsByShardId = new ConcurrentHashMap<>();
+    private final Map<Integer, String> directoriesByShardId = new ConcurrentHashMap<>();
+    private final Map<Integer, StoreFailures> storeFailuresByShardId = new ConcurrentHashMap<>();
 
     /** workerId must be random. */
     BaseCopier(
@@ -78,6 +84,7 @@ final class BaseCopier implements AutoCloseable {
     synchronized void endRequest(int shardId) {
         requestsByShardId.remove(shardId);
         resultsByShardId.remove(shardId);
+        storeFailuresByShardId.remove(shardId);
     }
 
     /** Works for about a second, and returns whether a scan can continue at once. */
@@ -97,6 +104,7 @@ final class BaseCopier implements AutoCloseable {
                 BaseCopy.Result result = copy.advanceCopy(isPaced);
                 if (result != null) {
                     failedNodeIdsByShardId.remove(shardId);
+                    directoriesByShardId.remove(shardId);
                     closeCopy(shardId);
                     addResult(request, result);
                 }
@@ -106,6 +114,9 @@ final class BaseCopier implements AutoCloseable {
                 environment.sleepFor(0);
                 failureLog.logWarning(environment.getMonotonicNs(), () -> "shardId=" + shardId + ": " + e.getMessage());
                 closeCopy(shardId);
+                if (e instanceof BaseOutput.StoreException) {
+                    recordStoreFailure(shardId, e);
+                }
             }
         });
         return canContinue.get();
@@ -148,13 +159,37 @@ final class BaseCopier implements AutoCloseable {
                 shardId,
                 new ShardCopy(environment, client, outputs, shardId, nodeId, copyId, chunkBytes));
         copiesByShardId.put(shardId, copy);
+        directoriesByShardId.put(shardId, directory);
         return copy;
     }
 
+    private void recordStoreFailure(int shardId, IOException failure) throws StalledWorkerException {
+        long nowNs = environment.getMonotonicNs();
+        StoreFailures failures = storeFailuresByShardId.merge(
+                shardId,
+                new StoreFailures(nowNs, 1),
+                (earlier, _) -> new StoreFailures(earlier.firstTimeNs(), earlier.failureCount() + 1));
+        if (failures.failureCount() > MAX_STORE_FAILURE_COUNT
+                && nowNs - failures.firstTimeNs() >= options.backup().timeoutNs()) {
+            throw new StalledWorkerException(
+                    "the store has refused failureCount=" + failures.failureCount() + " bases of shardId=" + shardId,
+                    failure);
+        }
+    }
+
+    /** Deletes the objects of an unfinished copy, whose repetitions would otherwise fill the store. */
     private void closeCopy(int shardId) {
         BaseCopy copy = copiesByShardId.remove(shardId);
         if (copy != null) {
             copy.closeCopy();
+        }
+        String directory = directoriesByShardId.remove(shardId);
+        try {
+            if (directory != null) {
+                stream.deleteDirectory(directory, environment);
+            }
+        } catch (IOException e) {
+            LOGGER.debug("directory={} stays until the shard has a base: {}", directory, e.getMessage());
         }
     }
 }

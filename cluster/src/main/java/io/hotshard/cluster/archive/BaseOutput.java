@@ -11,6 +11,13 @@ import java.util.zip.CRC32C;
 
 /** Writes and reads a file of a base as numbered objects of one batch each. */
 final class BaseOutput implements BatchOutput {
+    /** A copy has failed in the store, and not in the cluster. */
+    static final class StoreException extends IOException {
+        StoreException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
     private final ArchiveObjects objects;
     private final String name;
     private final int fullBatchBytes;
@@ -28,19 +35,13 @@ final class BaseOutput implements BatchOutput {
     /** Passes each batch of file to consumer, after verifying it. */
     static void readBatches(ArchiveObjects objects, FileEntry file, TaskRunner.Task<byte[]> consumer)
             throws IOException {
-        CRC32C checksum = new CRC32C();
-        long sizeBytes = 0;
-        for (int number = 0; sizeBytes < file.digest().sizeBytes(); number++) {
-            String objectName = file.name() + "-" + number;
-            byte[] batch = objects.readContent(objectName);
-            checksum.update(batch);
-            sizeBytes += batch.length;
-            if (sizeBytes >= file.digest().sizeBytes()
-                    && !file.digest().equals(new FileDigest(sizeBytes, (int) checksum.getValue()))) {
-                throw objects.createDamageError(objectName, "it and its predecessors do not have " + file.digest());
-            }
-            consumer.run(batch);
+        for (BaseFileReader reader = new BaseFileReader(objects, file); reader.hasNextBatch(); ) {
+            consumer.run(reader.readNextBatch());
         }
+    }
+
+    static String getObjectName(String fileName, int objectNumber) {
+        return fileName + "-" + objectNumber;
     }
 
     @Override
@@ -70,7 +71,11 @@ final class BaseOutput implements BatchOutput {
 
     private void flushBatch() throws IOException {
         byte[] batch = effects.takeBatch();
-        objects.writeContent(name + "-" + objectCount++, batch);
+        try {
+            objects.writeContent(getObjectName(name, objectCount++), batch);
+        } catch (IOException e) {
+            throw new StoreException(e);
+        }
         checksum.update(batch);
         sizeBytes += batch.length;
     }

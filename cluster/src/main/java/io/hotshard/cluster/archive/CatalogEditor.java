@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link StreamCatalog} of a worker's next object. The methods that record a time are thread-safe. */
 final class CatalogEditor {
@@ -74,6 +76,11 @@ final class CatalogEditor {
         return shardId >= initialShardCount && chains.stream().noneMatch(chain -> chain.shardId() == shardId);
     }
 
+    @Nullable
+    ArchivedApplication findLastApplication() {
+        return applications.isEmpty() ? null : applications.getLast();
+    }
+
     boolean hasApplication(long minVersion) {
         return !applications.isEmpty() && applications.getLast().version() >= minVersion;
     }
@@ -108,8 +115,31 @@ final class CatalogEditor {
                 .orElseThrow();
     }
 
+    /** Returns the shard's first chain from minChainId on, or null. */
+    @Nullable
+    Chain findChain(int shardId, long minChainId) {
+        return chains.stream()
+                .filter(chain -> chain.shardId() == shardId && chain.chainId() >= minChainId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean hasChain(int shardId, long chainId) {
+        Chain chain = findChain(shardId, chainId);
+        return chain != null && chain.chainId() == chainId;
+    }
+
+    Chain getChain(int shardId, long chainId) {
+        assert hasChain(shardId, chainId);
+        return Objects.requireNonNull(findChain(shardId, chainId));
+    }
+
     void updateOpenChain(int shardId, UnaryOperator<Chain> update) {
-        Chain chain = getOpenChain(shardId);
+        updateChain(shardId, getOpenChain(shardId).chainId(), update);
+    }
+
+    void updateChain(int shardId, long chainId, UnaryOperator<Chain> update) {
+        Chain chain = getChain(shardId, chainId);
         chains.set(chains.indexOf(chain), update.apply(chain));
     }
 

@@ -31,9 +31,13 @@ final class ChainTail implements AutoCloseable {
     /** A barrier's time is not logged, and later batches can commit with it. So it can differ from theirs without a reversal. */
     private static final long MAX_BARRIER_ERROR_MS = 30_000;
 
+    /** A slow connection to one replica must not delay the object of all shards. */
+    private static final long MAX_FETCH_NS = 2_000_000_000;
+
     private final int shardId;
     private final long chainId;
     private final CatalogEditor catalog;
+    private final LogFetcher fetcher;
     private final LongSupplier wallTimeMs;
     private final List<TimeReversal> timeReversals;
     private final RowStore systemRows = new OffHeapRowStore();
@@ -48,12 +52,13 @@ final class ChainTail implements AutoCloseable {
     private @Nullable String endReason;
 
     /** rowsBatch has the system rows at start.index. */
-    ChainTail(ShardPart start, byte[] rowsBatch, CatalogEditor catalog, LongSupplier wallTimeMs) {
+    ChainTail(ShardPart start, byte[] rowsBatch, CatalogEditor catalog, LogFetcher fetcher, LongSupplier wallTimeMs) {
+        this.fetcher = fetcher;
         this.shardId = start.shardId();
         this.chainId = start.chainId();
         this.catalog = catalog;
         this.wallTimeMs = wallTimeMs;
-        timeReversals = new ArrayList<>(catalog.getOpenChain(shardId).timeReversals());
+        timeReversals = new ArrayList<>(catalog.getChain(shardId, chainId).timeReversals());
         BatchFormat.applyBatch(rowsBatch, new RowStoreSink(systemRows));
         position = StoredHistory.readPosition(systemRows);
         counters = BatchCounters.readFrom(systemRows);
@@ -81,6 +86,16 @@ final class ChainTail implements AutoCloseable {
 
     long getThroughMs() {
         return throughMs;
+    }
+
+    /** Returns the throughMs of the last object that this worker has written, or 0. */
+    long getArchivedTimeMs() {
+        return archivedTimeMs;
+    }
+
+    /** See {@link LogFetcher#suspectsExpiry}. */
+    boolean suspectsExpiry() {
+        return fetcher.suspectsExpiry();
     }
 
     List<TimeReversal> getTimeReversals() {
@@ -120,15 +135,19 @@ final class ChainTail implements AutoCloseable {
     /**
      * Reads at least one chunk, and more while remainingBytes is positive. Returns whether the replica has further entries.
      * Throws if the shard is unavailable.
+     *
+     * @param restorableTimeMs the replica exports it as a metric
      */
-    boolean fetchEntries(LogFetcher fetcher, ShardClient client, AtomicLong remainingBytes) throws IOException {
+    boolean fetchEntries(ShardClient client, AtomicLong remainingBytes, long restorableTimeMs) throws IOException {
         long startIndex = index;
-        boolean isBehind = fetchChunks(fetcher, remainingBytes);
+        boolean isBehind = fetchChunks(remainingBytes, restorableTimeMs);
         if (index == startIndex && endReason == null) {
             if (pendingBarrier != null) {
                 fetcher.replaceStalledReplica();
             }
             pendingBarrier = client.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
+        } else if (endReason == null) {
+            fetcher.replaceSlowReplica(index, isBehind);
         }
         if (pendingBarrier != null && containsPosition(pendingBarrier.position())) {
             if (pendingBarrier.commitIndex() >= index) {
@@ -170,10 +189,11 @@ final class ChainTail implements AutoCloseable {
         systemRows.close();
     }
 
-    private boolean fetchChunks(LogFetcher fetcher, AtomicLong remainingBytes) throws IOException {
+    private boolean fetchChunks(AtomicLong remainingBytes, long restorableTimeMs) throws IOException {
+        long deadlineNs = fetcher.getMonotonicNs() + MAX_FETCH_NS;
         long endIndex = Long.MAX_VALUE;
         do {
-            BackupMessage reply = fetcher.fetchEntries(index, position, archivedTimeMs);
+            BackupMessage reply = fetcher.fetchEntries(index, position, restorableTimeMs);
             if (reply instanceof LogGap gap) {
                 endChain(
                         gap.isHistoryLost()
@@ -191,7 +211,7 @@ final class ChainTail implements AutoCloseable {
             if (chunk.entries().isEmpty() || endReason != null) {
                 return false;
             }
-        } while (index < endIndex && remainingBytes.get() > 0);
+        } while (index < endIndex && remainingBytes.get() > 0 && fetcher.getMonotonicNs() < deadlineNs);
         return index < endIndex;
     }
 

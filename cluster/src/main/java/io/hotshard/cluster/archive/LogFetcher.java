@@ -2,7 +2,9 @@ package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.CostRefusal;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
 import io.hotshard.cluster.backup.BackupMessage.LogGap;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
@@ -10,6 +12,7 @@ import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.feed.CostLimit;
+import io.hotshard.protocol.feed.ExpiryProof;
 import io.hotshard.protocol.feed.SourceCost;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -21,8 +24,10 @@ import java.util.TreeSet;
 
 /** Reads one shard's log from its cheapest replica that has it. One thread at a time. */
 final class LogFetcher {
-    /** A replica that does not answer may have the entries that the others have released. */
+    /** After this many reads that only an unavailable replica could serve, later times should not wait for it. */
     private static final int MAX_UNCERTAIN_EXPIRY_COUNT = 10;
+
+    private static final long LAG_CHECK_INTERVAL_NS = 1_000_000_000;
 
     /** After this many reads, a cheaper replica may have returned. */
     private static final int COST_RESET_INTERVAL = 50;
@@ -35,12 +40,19 @@ final class LogFetcher {
     private int replicaIndex = CostLimit.PREFERRED_REPLICA_INDEX;
     private long readCount;
     private int expiryCount;
+    private ExpiryProof expiryProof = new ExpiryProof();
+    private long nextLagCheckNs;
+
+    // The leader's commit index at the last check of the lag, and the number of unread entries then.
+    private long checkedCommitIndex;
+    private long checkedBacklogCount;
 
     LogFetcher(BackupEnvironment environment, ShardClient client, int shardId, int chunkBytes) {
         this.environment = environment;
         this.client = client;
         this.shardId = shardId;
         this.chunkBytes = chunkBytes;
+        this.nextLagCheckNs = environment.getMonotonicNs();
     }
 
     /** Returns a LogChunk, a LogGap if no replica will continue position, or a Refusal. */
@@ -68,9 +80,13 @@ final class LogFetcher {
                             new ReadArchive(afterIndex, position, chunkBytes, maxCost, archivedTimeMs));
                     if (reply instanceof LogGap gap && !gap.isHistoryLost()) {
                         expiredNodeIds.add(nodeId);
+                        if (expiryProof.recordExpiry(nodeId, nodeIds)) {
+                            return gap;
+                        }
                     } else if (reply instanceof LogChunk || reply instanceof LogGap) {
                         costLimit.recordProgress();
                         expiryCount = 0;
+                        expiryProof = new ExpiryProof();
                         return reply;
                     } else if (reply instanceof CostRefusal refusal) {
                         costLimit.recordRefusal(refusal.cost());
@@ -86,15 +102,49 @@ final class LogFetcher {
             }
         }
         costLimit.resetLimit(SourceCost.FOLLOWER);
-        boolean isExpired = !expiredNodeIds.isEmpty()
-                && (expiredNodeIds.size() == nodeIds.size() || ++expiryCount > MAX_UNCERTAIN_EXPIRY_COUNT);
-        return isExpired
-                ? new LogGap(false)
-                : new Refusal("no replica serves the log; by node ID: " + failuresByNodeId);
+        expiryCount += expiredNodeIds.isEmpty() ? 0 : 1;
+        return new Refusal(
+                "no replica serves the log; expiredNodeIds=" + expiredNodeIds + "; by node ID: " + failuresByNodeId);
+    }
+
+    /** Returns whether the next entry has long been missing from all replicas that answer. */
+    boolean suspectsExpiry() {
+        return expiryCount > MAX_UNCERTAIN_EXPIRY_COUNT;
+    }
+
+    /**
+     * Leaves a replica that delivers entries, but has not reached the leader's commit index of the previous check.
+     *
+     * @param index that of the last entry that was read
+     * @param isBehind whether the replica has further entries. Then only a growing backlog shows that another could be faster.
+     */
+    void replaceSlowReplica(long index, boolean isBehind) throws InterruptedIOException {
+        if (environment.getMonotonicNs() < nextLagCheckNs) {
+            return;
+        }
+        try {
+            long commitIndex = client.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class)
+                    .commitIndex();
+            if (index < checkedCommitIndex && !isBehind) {
+                replaceStalledReplica();
+            } else if (index < checkedCommitIndex && commitIndex - index >= checkedBacklogCount) {
+                skipReplica();
+            }
+            checkedCommitIndex = commitIndex;
+            checkedBacklogCount = commitIndex - index;
+        } catch (IOException _) {
+            // Without a leader, nothing commits. This throws if the worker is stopping.
+            environment.sleepFor(0);
+        }
+        nextLagCheckNs = environment.getMonotonicNs() + LAG_CHECK_INTERVAL_NS;
+    }
+
+    long getMonotonicNs() {
+        return environment.getMonotonicNs();
     }
 
     /** Makes the next read start at another replica. */
-    void skipReplica() {
+    private void skipReplica() {
         replicaIndex++;
     }
 

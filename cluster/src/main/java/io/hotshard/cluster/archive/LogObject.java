@@ -4,7 +4,10 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.log.LogEntry;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,12 +87,21 @@ record LogObject(ArchiveObjects objects, String name, Header header, int headerB
     }
 
     ShardPart getPart(int shardId, long chainId) throws IOException {
+        ShardPart part = findPart(shardId, chainId);
+        if (part == null) {
+            throw objects.createDamageError(name, "it lacks shardId=" + shardId + " with chainId=" + chainId);
+        }
+        return part;
+    }
+
+    @Nullable
+    ShardPart findPart(int shardId, long chainId) {
         for (ShardPart part : header.parts()) {
             if (part.shardId() == shardId && part.chainId() == chainId) {
                 return part;
             }
         }
-        throw objects.createDamageError(name, "it lacks shardId=" + shardId + " with chainId=" + chainId);
+        return null;
     }
 
     /** Returns the entries of part after afterIndex. Throws if earlier objects should have had some of them. */
@@ -122,14 +134,39 @@ record LogObject(ArchiveObjects objects, String name, Header header, int headerB
         return readBlock(StreamCatalog.class, header.catalog());
     }
 
+    /** Returns the blocks after the header, in ascending order. */
+    List<Extent> listExtents() {
+        return Stream.concat(
+                        header.parts().stream().flatMap(part -> Stream.of(part.entries(), part.systemRows())),
+                        Stream.ofNullable(header.catalog()))
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingInt(Extent::offset))
+                .toList();
+    }
+
+    /** Verifies the adjacent blocks of extents, which must be in ascending order, with at most one read. */
+    void verifyBlocks(List<Extent> extents) throws IOException {
+        int firstOffset = extents.getFirst().offset();
+        byte[] bytes = readExtent(new Extent(
+                firstOffset, extents.getLast().offset() + extents.getLast().length() - firstOffset));
+        for (Extent extent : extents) {
+            int start = Math.min(extent.offset() - firstOffset, bytes.length);
+            objects.verifyBlock(
+                    name, Arrays.copyOfRange(bytes, start, Math.min(start + extent.length(), bytes.length)));
+        }
+    }
+
     private <R extends Record> R readBlock(Class<R> type, @Nullable Extent extent) throws IOException {
         if (extent == null) {
             throw objects.createDamageError(name, "it is not the checkpoint that a later object names");
         }
+        return objects.decodeBlock(name, type, readExtent(extent));
+    }
+
+    private byte[] readExtent(Extent extent) throws IOException {
         int offset = headerBytes + extent.offset();
-        byte[] block = offset + extent.length() <= prefix.length
+        return offset + extent.length() <= prefix.length
                 ? Arrays.copyOfRange(prefix, offset, offset + extent.length())
                 : objects.readBytes(name, offset, extent.length());
-        return objects.decodeBlock(name, type, block);
     }
 }

@@ -27,6 +27,9 @@ record StreamCatalog(
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
+    static final StreamCatalog EMPTY =
+            new StreamCatalog(0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+
     record Moment(long key, long timeMs) {}
 
     /**

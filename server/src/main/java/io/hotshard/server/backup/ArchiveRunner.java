@@ -4,7 +4,9 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
+import io.hotshard.cluster.archive.StalledWorkerException;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeTracker;
@@ -24,6 +26,7 @@ public final class ArchiveRunner {
     private static final Duration OBJECT_INTERVAL = Duration.ofMillis(500);
     private static final Duration BASE_INTERVAL = Duration.ofMillis(200);
     private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DELETION_INTERVAL = Duration.ofMinutes(1);
     private static final Duration LOG_READ_TIMEOUT = Duration.ofSeconds(1);
 
@@ -42,6 +45,11 @@ public final class ArchiveRunner {
     private final ArchiveOptions options;
     private final ArchiveWorker.Resources resources;
 
+    /** When this worker or the active one last wrote an object. */
+    private volatile long progressTimeNs = System.nanoTime();
+
+    private volatile long directoryTimeNs;
+
     public ArchiveRunner(NodeTracker nodes, ObjectStore store, ArchiveOptions options) throws IOException {
         ClusterFile cluster = nodes.getClusterFile();
         this.options = options;
@@ -58,7 +66,7 @@ public final class ArchiveRunner {
                 store, String.valueOf(cluster.clusterId()), options.slice().count());
     }
 
-    /** Runs until the thread is interrupted. Throws if it cannot resume the archive at its start. */
+    /** Runs until the thread is interrupted. Throws if it cannot resume the archive at its start, or fails for the options' timeout. */
     public void runWorkers() throws IOException {
         for (boolean isFirstWorker = true; ; isFirstWorker = false) {
             boolean hasResumed = false;
@@ -70,9 +78,12 @@ public final class ArchiveRunner {
                 LOGGER.warn("Standing by, because {}", e.getMessage());
                 waitForTakeover();
             } catch (IOException e) {
-                if (isFirstWorker && !hasResumed) {
+                if ((isFirstWorker && !hasResumed) || e instanceof StalledWorkerException) {
                     throw e;
                 }
+                // Only a remount brings a missing object back.
+                long timeoutNs = options.backup().timeoutNs() / (e instanceof DamagedObjectException ? 2 : 1);
+                requireProgressSince(progressTimeNs, timeoutNs, "no object was written", e);
                 sleepFor(DIRECTORY_INTERVAL);
                 LOGGER.warn("Resuming from the archive: {}", e.getMessage());
             }
@@ -80,10 +91,14 @@ public final class ArchiveRunner {
     }
 
     private void runSteps(ArchiveWorker worker) throws IOException {
+        // Only a worker that has written deletes, and its first deletion must not wait for DELETION_INTERVAL.
+        archiveLog(worker);
+        directoryTimeNs = System.nanoTime();
         List<PeriodicStep> steps = List.of(
-                new PeriodicStep(OBJECT_INTERVAL, worker::archiveLog),
+                new PeriodicStep(OBJECT_INTERVAL, () -> archiveLog(worker)),
                 new PeriodicStep(BASE_INTERVAL, worker::copyBases),
-                new PeriodicStep(DIRECTORY_INTERVAL, () -> logFailure(worker, ArchiveWorker::refreshDirectory)),
+                new PeriodicStep(DIRECTORY_INTERVAL, () -> refreshDirectory(worker)),
+                new PeriodicStep(VERIFICATION_INTERVAL, () -> logFailure(worker, ArchiveWorker::verifyObjects)),
                 new PeriodicStep(DELETION_INTERVAL, () -> logFailure(worker, ArchiveWorker::deleteUnusedObjects)));
         new ParallelTaskRunner().runTasks(steps, periodic -> {
             while (true) {
@@ -94,11 +109,39 @@ public final class ArchiveRunner {
         });
     }
 
-    /** Runs a step whose failure leaves the worker intact. */
-    private boolean logFailure(ArchiveWorker worker, TaskRunner.Task<ArchiveWorker> step)
-            throws InterruptedIOException {
+    private boolean archiveLog(ArchiveWorker worker) throws IOException {
+        boolean isBehind = worker.archiveLog();
+        progressTimeNs = System.nanoTime();
+        return isBehind;
+    }
+
+    /** A new process can have other certificates or another cluster file. */
+    private boolean refreshDirectory(ArchiveWorker worker) throws IOException {
+        try {
+            worker.refreshDirectory();
+            directoryTimeNs = System.nanoTime();
+        } catch (IOException e) {
+            sleepFor(Duration.ZERO);
+            requireProgressSince(directoryTimeNs, options.backup().timeoutNs(), "no node has answered", e);
+            LOGGER.warn("Retrying later: {}", e.getMessage());
+        }
+        return false;
+    }
+
+    private static void requireProgressSince(long timeNs, long timeoutNs, String problem, IOException failure)
+            throws StalledWorkerException {
+        if (System.nanoTime() - timeNs >= timeoutNs) {
+            throw new StalledWorkerException(
+                    problem + " within timeoutMs=" + Duration.ofNanos(timeoutNs).toMillis(), failure);
+        }
+    }
+
+    /** Runs a step whose failure leaves the worker intact, unless the archive has disappeared. */
+    private boolean logFailure(ArchiveWorker worker, TaskRunner.Task<ArchiveWorker> step) throws IOException {
         try {
             step.run(worker);
+        } catch (DamagedObjectException e) {
+            throw e;
         } catch (IOException e) {
             sleepFor(Duration.ZERO);
             LOGGER.warn("Retrying later: {}", e.getMessage());
@@ -111,6 +154,7 @@ public final class ArchiveRunner {
             long sequence = archive.findLastSequence(options.slice().index());
             long previousSequence;
             do {
+                progressTimeNs = System.nanoTime();
                 sleepFor(TAKEOVER_TIMEOUT);
                 previousSequence = sequence;
                 sequence = archive.findLastSequence(options.slice().index());

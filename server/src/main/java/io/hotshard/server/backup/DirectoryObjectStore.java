@@ -1,5 +1,6 @@
 package io.hotshard.server.backup;
 
+import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.server.admin.Location;
 import io.hotshard.server.config.ConfigFiles;
@@ -8,7 +9,9 @@ import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -73,8 +76,10 @@ public final class DirectoryObjectStore implements ObjectStore {
             return bytes;
         } catch (NoSuchFileException _) {
             return null;
+        } catch (ClosedByInterruptException | AccessDeniedException e) {
+            throw e;
         } catch (IOException e) {
-            throw new IOException("object=" + name + " of the archive " + root + " is unreadable: " + e, e);
+            throw new DamagedObjectException(name, "of the archive " + root + " is unreadable: " + e);
         }
     }
 

@@ -35,6 +35,15 @@ public final class ParallelTaskRunner implements TaskRunner {
         }
     }
 
+    /** Returns the cause of failure if that is an IOException, and throws any other. */
+    static IOException unwrapFailure(ExecutionException failure) {
+        return switch (failure.getCause()) {
+            case IOException cause -> cause;
+            case RuntimeException cause -> throw cause;
+            case null, default -> throw new IllegalStateException(failure);
+        };
+    }
+
     private static void awaitNextTask(CompletionService<?> completions) throws IOException {
         try {
             completions.take().get();
@@ -42,11 +51,7 @@ public final class ParallelTaskRunner implements TaskRunner {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while waiting for a task");
         } catch (ExecutionException e) {
-            switch (e.getCause()) {
-                case IOException cause -> throw cause;
-                case RuntimeException cause -> throw cause;
-                case null, default -> throw new IllegalStateException(e);
-            }
+            throw unwrapFailure(e);
         }
     }
 }
