@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets on one event loop. Frames are written at {@link #flushConnections}, in one system call per connection. */
@@ -52,6 +53,7 @@ final class NettyConnector implements Connector {
 
     private final EventLoop eventLoop;
     private final @Nullable SslContext tlsContext;
+    private final LongSupplier tokenListVersion;
     private final Runnable eventCallback;
     private final Consumer<Throwable> failureCallback;
     private final Set<SocketConnection> openConnections = new HashSet<>();
@@ -61,12 +63,19 @@ final class NettyConnector implements Connector {
     NettyConnector(
             EventLoop eventLoop,
             @Nullable SslContext tlsContext,
+            LongSupplier tokenListVersion,
             Runnable eventCallback,
             Consumer<Throwable> failureCallback) {
         this.failureCallback = failureCallback;
         this.eventLoop = eventLoop;
         this.tlsContext = tlsContext;
+        this.tokenListVersion = tokenListVersion;
         this.eventCallback = eventCallback;
+    }
+
+    @Override
+    public long getTokenListVersion() {
+        return tokenListVersion.getAsLong();
     }
 
     @Override
@@ -157,6 +166,10 @@ final class NettyConnector implements Connector {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object frame) {
+            if (!hasReceivedFrame) {
+                // The other side is a node, whose feed pages hold whole log entries of any size.
+                context.pipeline().get(FrameDecoder.class).setMaxFrameBytes(Integer.MAX_VALUE);
+            }
             hasReceivedFrame = true;
             hasFrameInCurrentRead = true;
             notifyListener(() -> listener.receiveFrame((byte[]) frame));

@@ -6,6 +6,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
+import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.access.Scope;
@@ -17,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -24,8 +26,10 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,9 @@ public final class HttpRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpRouter.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final Token ANONYMOUS = Token.createUnlisted("(anonymous)", Scope.MONITOR);
+
+    /** Of one path, for the requests without a token. Those of closed connections count until their handlers end. */
+    static final int MAX_PUBLIC_REQUEST_COUNT = 2048;
 
     /** Runs on an event loop, so it must not block. A {@link HotshardException} becomes the matching error response. */
     @FunctionalInterface
@@ -55,6 +62,8 @@ public final class HttpRouter {
     private final TokenAuthority tokens;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
+    private final Semaphore operatorBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_OPERATOR_BODY_COUNT);
+    private final Map<String, Semaphore> publicPermitsByPath = new ConcurrentHashMap<>();
 
     public HttpRouter(NodeIdentity identity, TokenAuthority tokens) {
         this.identity = identity;
@@ -68,10 +77,23 @@ public final class HttpRouter {
 
     /** Adds a route. A path that ends in a slash, other than the root, matches every path that starts with it. */
     public void addRoute(HttpMethod method, String path, Access access, Handler handler) {
-        routes.add(new Route(method, path, access, handler));
+        Handler limitedHandler =
+                access == Access.PUBLIC ? request -> servePublicRequest(path, handler, request) : handler;
+        routes.add(new Route(method, path, access, limitedHandler));
         if (method.equals(HttpMethod.GET)) {
-            routes.add(new Route(HttpMethod.HEAD, path, access, handler));
+            routes.add(new Route(HttpMethod.HEAD, path, access, limitedHandler));
         }
+    }
+
+    private CompletionStage<ApiResponse> servePublicRequest(String path, Handler handler, ApiRequest request) {
+        Semaphore permits = publicPermitsByPath.computeIfAbsent(path, _ -> new Semaphore(MAX_PUBLIC_REQUEST_COUNT));
+        if (!permits.tryAcquire()) {
+            throw new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.NOT_APPLIED,
+                    "the node is handling " + MAX_PUBLIC_REQUEST_COUNT + " other requests for " + path);
+        }
+        return completedFuture(request).thenCompose(handler::handleRequest).whenComplete((_, _) -> permits.release());
     }
 
     /** Returns the token that each route requires, by its method and path, as in "GET /metrics". */
@@ -128,8 +150,11 @@ public final class HttpRouter {
                 SingleDelivery.validateHeader(request.headers());
                 String pathSuffix = uri.path().substring(route.path().length());
                 byte[] body = ByteBufUtil.getBytes(request.content());
+                BooleanSupplier revocationCheck =
+                        token.equals(ANONYMOUS) ? () -> false : tokens.createRevocationCheck(channel);
                 return route.handler()
-                        .handleRequest(new ApiRequest(pathSuffix, uri.parameters(), request.headers(), body, token));
+                        .handleRequest(new ApiRequest(
+                                pathSuffix, uri.parameters(), request.headers(), body, token, revocationCheck));
             }
         }
         return completedFuture(createUnroutedResponse(request.method(), uri.path()));
@@ -212,13 +237,28 @@ public final class HttpRouter {
         return largeBodyPermits;
     }
 
+    Semaphore getOperatorBodyPermits() {
+        return operatorBodyPermits;
+    }
+
+    boolean hasValidToken(HttpRequest request) {
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        return authorization != null
+                && hasBearerPrefix(authorization)
+                && tokens.isValidSecret(parseSecret(authorization));
+    }
+
+    private static boolean hasBearerPrefix(String authorization) {
+        return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    }
+
     /** Leaves the channel's secret unchanged, since a stream of an earlier request can still be using it. */
     void requireAnyToken(@Nullable String authorization) {
         tokens.authenticateSecret(parseSecret(authorization));
     }
 
     private static String parseSecret(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+        if (authorization == null || !hasBearerPrefix(authorization)) {
             throw new HotshardException(
                     ErrorCode.UNAUTHENTICATED,
                     Outcome.NOT_APPLIED,
@@ -237,7 +277,7 @@ public final class HttpRouter {
             // Such a node has no data, and its status tells an operator why.
             return ANONYMOUS;
         }
-        Token token = tokens.authenticateChannel(channel, secret);
+        Token token = tokens.authenticateChannel(channel, secret, Hello.NO_TOKEN_LIST_VERSION);
         if (!access.admitsScope(token.scope())) {
             throw token.createDenial("this route");
         }

@@ -17,6 +17,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -156,7 +157,9 @@ final class Connection implements ClientConnection {
             Frames.writeHeader(frame, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
             new CallError(code, Outcome.NOT_APPLIED, message).encode(frame);
             channel.writeAndFlush(frame.toByteArray()).addListener(_ -> channel.shutdownOutput());
-            channel.eventLoop().schedule(this::closeNow, LINGER_MS, TimeUnit.MILLISECONDS);
+            Sockets.discardInput(channel);
+            Future<?> lingerTimer = channel.eventLoop().schedule(this::closeNow, LINGER_MS, TimeUnit.MILLISECONDS);
+            channel.closeFuture().addListener(_ -> lingerTimer.cancel(false));
         }
     }
 
@@ -194,6 +197,7 @@ final class Connection implements ClientConnection {
             ChannelFuture write = channel.write(frame).addListener(failureListener);
             if (chargedAccount != null) {
                 chargedAccount.releaseAfterWrite(write, frame.length);
+                chargedAccount.admitIfOversized(write, frame.length);
             }
             scheduleFlush();
         }
@@ -231,7 +235,9 @@ final class Connection implements ClientConnection {
     /** Flushes early, so that a large burst is not mistaken for a receiver that has stopped reading. */
     private void relieveBacklog() {
         channel.flush();
-        if (channel.bytesBeforeWritable() > (isLimitExceeded() ? 0 : MAX_EXCESS_BYTES)) {
+        UnsentByteLimit.Account current = account;
+        long excessBytes = channel.bytesBeforeWritable() - (current == null ? 0 : current.getOversizedFrameBytes());
+        if (excessBytes > (isLimitExceeded() ? 0 : MAX_EXCESS_BYTES)) {
             closeNow();
         }
     }
