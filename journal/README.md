@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a problem, the options that were tried with their numbers, and the choice. An entry describes the code
-as it was then; the [manual](../README.md#manual) describes it now, and lists the [open bugs](../docs/known-issues.md).
+as it was then; the [manual](../README.md#manual) describes it now, and lists the [open bugs](../README.md#known-issues).
 `BASELINE` names the commit against which speed is compared. `scripts/write-journal-index` writes this page.
 
 ## Design
@@ -215,12 +215,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One wrong clock set a shard's time through an outdated confirmed time](bugs/clocks-and-ids/stale-confirmed-time.md)
 - [A call saw the time from before a suspension](bugs/clocks-and-ids/stale-time-after-suspend.md)
 - [Transaction IDs did not increase in commit order](bugs/clocks-and-ids/transaction-ids-decrease.md)
+- [A transaction overwrote an imported row](bugs/clocks-and-ids/transaction-overwrites-imported-row.md)
 - [A request ID executed twice after an upgrade with clocks that were behind](bugs/clocks-and-ids/upgrade-with-slow-clocks.md)
 - [A wrong clock elsewhere, or in the past, became a shard's time](bugs/clocks-and-ids/wrong-shard-time.md)
 
 ### Deploy
 
 - [The crash of a node with a new `application.jar` stopped all writes](bugs/deploy/announced-jar-stops-writes.md)
+- [After a rollback, an element got the appended field of another](bugs/deploy/appended-field-of-another-element.md)
 - [No node got the application once the initial nodes were replaced](bugs/deploy/application-after-node-replacement.md)
 - [A function that printed hung its nodes behind a stalled log collector](bugs/deploy/application-output-hangs-nodes.md)
 - [An application's output corrupted an export](bugs/deploy/application-output-in-export.md)
@@ -327,6 +329,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
 - [Two failures in a row erased the hot partition](bugs/operations/hot-partition-forgotten.md)
 - [A hot partition showed no errors during an overload](bugs/operations/hot-partition-omits-refusals.md)
+- [`import` stored 110 of 1,000 rows, and other values than its file had](bugs/operations/import-misreads-tab-separated-files.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
 - [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
@@ -387,6 +390,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Requests
 
+- [A second execution got the argument list that the first had changed](bugs/requests/changed-argument-list.md)
+- [An executed request was reported as cancelled](bugs/requests/changed-array-home.md)
 - [Clients changed values silently](bugs/requests/changed-values.md)
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)

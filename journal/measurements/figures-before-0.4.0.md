@@ -311,7 +311,7 @@ The cluster with 145 ms had [207 ms without a backup](long-runs.md#backlogs-with
 These are runs of `scripts/simulate scale` and of `scripts/mutate`.
 
 On 200 nodes, seeds 1 to 4 pass. On 1,000, seed 1 passes the audit. It fails the limit of 500 ms for calls after the loss
-([known issues](../../docs/known-issues.md)). A run takes 42 minutes and 16 GB, and an earlier one took 28 minutes and 13 GB with the JVM options `-Xmx7g
+([known issues](../../README.md#known-issues)). A run takes 42 minutes and 16 GB, and an earlier one took 28 minutes and 13 GB with the JVM options `-Xmx7g
 -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000`, which `JAVA_TOOL_OPTIONS` can set.
 
 The last complete run, in parts and on several commits, detected all 282 defects of that time, each of the 18 within 115 seeds. The later ones have not all been run.

@@ -19,7 +19,7 @@ No run lost a confirmed write or gave a wrong result.
 | An emptied reserved node was [ready before it had its vote](../bugs/operations/ready-before-verification.md) | 3 of 3, and 0 of 3 after the fix | Fixed |
 | After the token `application` was revoked or rotated, `export` and `changes` failed although `adminToken` was valid. Their client first connected with `token`, as did those of `import` and `delete-partition`. | 2 of 2 clusters | Fixed; `PrivilegedCommandTest` |
 | After a rollback, `export` ended with a stack trace at a withdrawn constant | From the cluster and from a backup | It names the remedy; `UndoDeployTest` |
-| After a longer `resultRetentionMs` and a restart, an expired ID with a computed home got `UNAVAILABLE` | 2 of 2, and 0 of 1 with the short retention | [Open](../../docs/known-issues.md) |
+| After a longer `resultRetentionMs` and a restart, an expired ID with a computed home got `UNAVAILABLE` | 2 of 2, and 0 of 1 with the short retention | [Open](../../README.md#known-issues) |
 
 The last one arises because every shard must confirm such an expiry, and an idle shard has not logged its floor. Logging it at the change would leave
 the IDs between two shards' floors. Trusting the other shard would let one wrong clock expire valid IDs everywhere. Both options were only reasoned.
