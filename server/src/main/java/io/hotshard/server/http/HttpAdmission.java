@@ -16,6 +16,7 @@ public final class HttpAdmission {
 
     private final ConnectionLimit connections;
     private final HttpMemory memory;
+    private final AnonymousRateLimit anonymousRate = new AnonymousRateLimit();
     private final AtomicInteger activeRequestCount = new AtomicInteger();
     private volatile boolean stopped;
 
@@ -35,6 +36,10 @@ public final class HttpAdmission {
 
     HttpMemory getMemory() {
         return memory;
+    }
+
+    AnonymousRateLimit getAnonymousRate() {
+        return anonymousRate;
     }
 
     void addChannel(Channel channel) {

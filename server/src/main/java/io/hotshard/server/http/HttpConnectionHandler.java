@@ -1,5 +1,6 @@
 package io.hotshard.server.http;
 
+import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.net.UnsentByteLimit;
 import io.hotshard.server.node.FatalFailures;
 import io.netty.buffer.Unpooled;
@@ -52,6 +53,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     /** An estimate for the headers and futures of a request in progress. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
+    /** The kernel would otherwise hold megabytes for each connection without a token that does not read. */
+    private static final int ANONYMOUS_SEND_BUFFER_BYTES = 64 * 1024;
+
     private enum State {
         IDLE,
         EXECUTING,
@@ -74,6 +78,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private boolean receivingRequest;
 
     private boolean hasPresentedToken;
+    /** The wait after the current response; see {@link AnonymousRateLimit}. */
+    private long nextRequestDelayNs;
+
     private boolean inputEnded;
     /** A watch has no end, so a peer that has gone must not keep it. */
     private boolean isWatching;
@@ -214,6 +221,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                             releaseAfterParts(response, requestClass, requestBytes);
                             boolean dropped =
                                     canDropResult && !HttpMemory.canHoldResult(response.body().length, responseAccount);
+                            nextRequestDelayNs = requestClass == RequestClass.ANONYMOUS
+                                    ? limitAnonymousResponse(context, dropped ? 0 : response.body().length)
+                                    : 0;
                             writeResponse(
                                     context,
                                     responseAccount,
@@ -221,7 +231,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                                             ? HttpMemory.createDroppedResultResponse()
                                             : response.resolveOutcome(excludesOtherEffects),
                                     requestVersion,
-                                    keepAlive,
+                                    keepAlive && nextRequestDelayNs != AnonymousRateLimit.REFUSED,
                                     omitBody);
                         },
                         context.executor())
@@ -232,6 +242,16 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                     context.close();
                     return null;
                 });
+    }
+
+    private long limitAnonymousResponse(ChannelHandlerContext context, int bodyBytes) {
+        if (!context.channel().isActive()) {
+            return 0;
+        }
+        if (bodyBytes > ReplyFrame.MAX_SMALL_REPLY_BYTES || hasWaitingMessage()) {
+            context.channel().config().setOption(ChannelOption.SO_SNDBUF, ANONYMOUS_SEND_BUFFER_BYTES);
+        }
+        return admission.getAnonymousRate().reserveDelayNs(bodyBytes, System.nanoTime());
     }
 
     private RequestClass classifyRequest(Channel channel, HttpRequest request) {
@@ -313,15 +333,21 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         restartIdleTimeout(context);
         ChannelFuture write = context.writeAndFlush(lastPart);
         return write.addListener(_ -> {
-            if (keepAlive && write.isSuccess()) {
-                serveNextMessage(context);
-            } else {
+            if (!keepAlive || !write.isSuccess()) {
                 closeGracefully(context);
+            } else if (nextRequestDelayNs > 0) {
+                context.executor().schedule(() -> serveNextMessage(context), nextRequestDelayNs, TimeUnit.NANOSECONDS);
+            } else {
+                serveNextMessage(context);
             }
         });
     }
 
     private void serveNextMessage(ChannelHandlerContext context) {
+        if (state == State.CLOSING) {
+            return;
+        }
+        nextRequestDelayNs = 0;
         state = State.IDLE;
         receivingRequest = false;
         if (!waitingMessages.isEmpty()) {

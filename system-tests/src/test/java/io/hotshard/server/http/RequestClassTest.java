@@ -139,6 +139,19 @@ final class RequestClassTest {
     }
 
     @Test
+    void delaysOnlyRepeatedRequestsWithoutToken() {
+        // Each response is charged 200 ms, far more than it takes. The peer's time stands still, so a delay never ends.
+        ApiResponse hugeResponse = new ApiResponse(HttpResponseStatus.OK, "text/plain", new byte[10_000_000]);
+        router.addRoute(HttpMethod.HEAD, "/huge", Access.PUBLIC, _ -> completedFuture(hugeResponse));
+        HttpPeer peer = createPeer();
+        peer.sendText(formatRequest("HEAD /huge", "").repeat(1_000));
+        peer.channel.runPendingTasks();
+
+        assertTrue(peer.channel.outboundMessages().size() < 1_000);
+        assertServesCallsAndProbes();
+    }
+
+    @Test
     void countsNoCallWithoutTokenAsClient() {
         for (int index = 0; index < 200; index++) {
             assertEquals(
