@@ -39,4 +39,4 @@ A node that reaches no current node cannot know of a revocation. With a revoked 
 A call that has already executed still commits.
 
 ## Tests
-`OutdatedTokenListTest`
+`OutdatedTokenListTest`, `CommandSenderTest` and `RelayRouterTest`. The console's check and the controller's queue have none.

@@ -101,6 +101,25 @@ final class RelayRouterTest {
     }
 
     @Test
+    void forwardsNoHeldCallAfterClosingSessions() {
+        new Client().sendCall();
+        Attempt attempt = collectAttempts().get(0);
+        router.handlePeerDisconnect(0);
+        Client heldClient = new Client().sendCall();
+        List<Boolean> completions = new ArrayList<>();
+
+        router.closeSessions(() -> completions.add(true));
+        announceLeader(1, attempt.sessionId());
+        host.advanceMs(100);
+
+        assertEquals(List.of(true), completions);
+        assertEquals(List.of(attempt), collectAttempts());
+        assertEquals(
+                List.of(Outcome.NOT_APPLIED),
+                heldClient.replies.stream().map(CallError::outcome).toList());
+    }
+
+    @Test
     void ignoresLateReplyToAbandonedCall() {
         new Client().sendCall();
         Attempt abandoned = collectAttempts().get(0);
