@@ -107,6 +107,7 @@ public final class TokenAuthority {
     }
 
     /** Completes once a node that has joined empty knows the tokens, or else after a timeout with false. Few can wait. */
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity.
     public CompletableFuture<Boolean> awaitTokens() {
         CompletableFuture<Boolean> waiter = new CompletableFuture<>();
         waiters.add(waiter);
