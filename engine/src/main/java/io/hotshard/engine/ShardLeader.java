@@ -287,6 +287,7 @@ final class ShardLeader {
         }
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
+        metadata.setMonotonicTime(nowNs);
         links.receiveFrame(senderNodeId, decoded.header(), decoded.messages(), decoded.heapBytes(), linkUser, nowNs);
     }
 
@@ -329,6 +330,7 @@ final class ShardLeader {
         queue.setMaxAnswerBytes(answerHeap.getShareBytes());
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
+        metadata.setMonotonicTime(nowNs);
         links.applyReceivedFrames(linkUser, nowNs);
         boolean released = releaseBatches(nowNs);
         loans.resumeReturns();

@@ -61,19 +61,18 @@ final class Orders {
             return Rejection.ALREADY_REFUNDED.toResult();
         }
         context.prefetch(FAN_ORDERS, order.ownerFanId(), order.eventId(), order.orderId());
-        Wallet wallet = context.get(WALLETS, order.payerFanId());
-        if (wallet == null) {
-            // Wallets are never deleted, so this one is on another shard, and this execution will be discarded.
-            return Rejection.WALLET_NOT_FOUND.toResult();
-        }
-        context.put(WALLETS, wallet.refundCents(order.totalCents()));
+        // An operator can have deleted the payer's partition.
+        Wallet storedWallet = context.get(WALLETS, order.payerFanId());
+        Wallet wallet = storedWallet == null ? new Wallet(order.payerFanId(), 0, 0) : storedWallet;
+        Wallet refundedWallet = wallet.refundCents(order.totalCents());
+        context.put(WALLETS, refundedWallet);
         context.delete(FAN_ORDERS, order.ownerFanId(), order.eventId(), order.orderId());
         context.put(ORDERS, order.markRefunded());
         Event event = Events.requireEvent(context, order.eventId());
         FanLimits.removeSeats(context, event, order.ownerFanId(), order.seats().length);
         new SeatInventory(context, event)
                 .changeSeats(order.seats(), order.totalCents(), SeatState.SOLD, SeatState.FREE);
-        return Result.ok(new Refund(order.totalCents()));
+        return Result.ok(new Refund(refundedWallet.balanceCents() - wallet.balanceCents()));
     }
 
     static Result<Empty> transferOrder(TransactionContext context, TransferOrderRequest request) {

@@ -24,7 +24,10 @@ public record Wallet(@PartitionId long fanId, long balanceCents, long refundable
         return new Wallet(fanId, balanceCents - amountCents, refundableCents + amountCents);
     }
 
+    /** If the wallet was deleted after the payment, refundableCents lacks the amount, and only what fits is credited. */
     Wallet refundCents(long amountCents) {
-        return new Wallet(fanId, balanceCents + amountCents, refundableCents - amountCents);
+        long newRefundableCents = Math.max(0, refundableCents - amountCents);
+        long creditCents = Math.min(amountCents, Long.MAX_VALUE - balanceCents - newRefundableCents);
+        return new Wallet(fanId, balanceCents + creditCents, newRefundableCents);
     }
 }

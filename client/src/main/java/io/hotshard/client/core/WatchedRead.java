@@ -85,7 +85,9 @@ final class WatchedRead<T> {
             T result;
             try {
                 result = decoder.decode(new ByteReader(bytes));
-            } catch (RuntimeException e) {
+            } catch (OutOfMemoryError e) {
+                throw e;
+            } catch (Throwable e) {
                 deliverError(describeDecodingFailure(e));
                 return;
             }
@@ -124,7 +126,7 @@ final class WatchedRead<T> {
         }
     }
 
-    private static CallException describeDecodingFailure(RuntimeException failure) {
+    private static CallException describeDecodingFailure(Throwable failure) {
         return failure instanceof HotshardException error
                 ? new CallException(error.getErrorCode(), Outcome.UNKNOWN, String.valueOf(error.getMessage()), null, 0)
                 : new CallException(

@@ -149,6 +149,23 @@ class WatchTableTest {
         assertEquals(List.of("first"), recorder.events);
     }
 
+    @Test
+    void deliversErrorThatTheConstructorOfAResultThrows() {
+        Recorder recorder = new Recorder(100);
+        watches.addWatcher(
+                CALL,
+                reader -> {
+                    throw new AssertionError("expected by the test");
+                },
+                MILLISECONDS.toNanos(100),
+                new Watcher<>(recorder));
+        advanceMs(50);
+
+        assertEquals(
+                List.of("FUNCTION_FAILED", "first"),
+                recorder.events.stream().sorted().toList());
+    }
+
     private void setState(String text) {
         cluster.leaderScript = attempt -> encodeState(text);
     }

@@ -157,12 +157,17 @@ public final class ShardMetadata {
         ids.skipEpochOf(ids.getLastId());
     }
 
+    /** Precedes {@link #observePeerTime}, or a stall since the last slice would count as skew. */
+    public void setMonotonicTime(long nowNs) {
+        monotonicMs = nowNs / NANOS_PER_MILLI;
+    }
+
     /**
      * A term's first known time also skips every ID that the shard can have allocated by then. A shard cannot tell
      * whether it was restored from copies, and only the clocks keep running across a restore.
      */
     public void advanceTime(long quorumTimeMs, long nowNs) {
-        monotonicMs = nowNs / NANOS_PER_MILLI;
+        setMonotonicTime(nowNs);
         if (quorumTimeMs == Replica.UNKNOWN_TIME) {
             return;
         }

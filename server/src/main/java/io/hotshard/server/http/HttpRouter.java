@@ -14,6 +14,7 @@ import io.hotshard.server.access.Token;
 import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.admin.AdminPaths;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
@@ -196,9 +198,22 @@ public final class HttpRouter {
                     : new QueryStringDecoder(parseAbsoluteUri(uri));
             decoder.path();
             decoder.parameters();
+            if (!decoder.rawQuery().isEmpty()) {
+                requireEscapedUtf8(decoder.rawQuery());
+            }
             return decoder;
         } catch (IllegalArgumentException e) {
             throw new InvalidArgumentException("malformed URI: " + e.getMessage());
+        }
+    }
+
+    /** The decoder would read unescaped bytes as Latin-1, and replace malformed ones, so that a key would name another row. */
+    private static void requireEscapedUtf8(String query) {
+        byte[] bytes = QueryStringDecoder.decodeComponent(query, StandardCharsets.ISO_8859_1)
+                .getBytes(StandardCharsets.ISO_8859_1);
+        if (query.chars().anyMatch(character -> character > Byte.MAX_VALUE)
+                || !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8)) {
+            throw new IllegalArgumentException("the query must be percent-encoded UTF-8");
         }
     }
 

@@ -10,6 +10,7 @@ import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -84,6 +85,7 @@ class WatchRouteTest {
             getWallet    | {"fanId":1}                 | &intervalMs=soon | 400 | intervalMs
             getWallet    | {"fanId":1}                 | &interval=500    | 400 | unknown
             getWallet    | {"fan":1}                   | ''               | 400 | fan
+            getWallet    | {"fanId":1}                 | &jos%E9=1        | 400 | UTF-8
             getNothing   | {}                          | ''               | 404 | getNothing
             """)
     void refusesInvalidWatch(String function, String arguments, String query, int expectedStatus, String expectedText)
@@ -96,6 +98,20 @@ class WatchRouteTest {
 
         assertEquals(expectedStatus, response.statusCode(), response.body());
         assertTrue(response.body().contains(expectedText), response.body());
+    }
+
+    @Test
+    void refusesUnescapedUtf8() throws Exception {
+        URI node = URI.create(cluster.file.getNode(0).httpUrl());
+        try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+            String request = "GET " + WatchRoute.PATH + "getWallet?arguments=%7B%22josé%22:1%7D HTTP/1.1\r\nHost: "
+                    + node.getAuthority() + "\r\nConnection: close\r\nAuthorization: Bearer " + cluster.file.token()
+                    + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+
+            String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertTrue(response.startsWith("HTTP/1.1 400") && response.contains("percent-encoded UTF-8"), response);
+        }
     }
 
     @Test
