@@ -29,6 +29,9 @@ would be stored, and use up the request ID.
 With three local processes and six HTTP callers, the last successful call began 0.04 to 0.21 s after a node had received the pause. From the command's start it was 1.3 to 1.8 s
 (six runs, on four cores of a busy machine), because the command first starts a JVM and surveys the nodes: `token list` took 1.5 to 1.7 s there.
 
+The shards [log the setting's revision](../bugs/deploy/restored-node-executes-paused-function.md), and a resume
+[waits for the node's jar](../bugs/deploy/resume-overtakes-rollback.md).
+
 ## Nested records
 
 The encoding has no tags or lengths, and rows, results, scheduled calls and fingerprints of released clusters use it.

@@ -30,7 +30,7 @@ public final class Catalog {
     private final String applicationId;
     private final SchemaLineage lineage;
     private final List<Schema> history;
-    private final Set<String> pausedFunctionNames;
+    private final FunctionPause pause;
     private final Map<Integer, Boolean> withdrawalsByTableId = new ConcurrentHashMap<>();
 
     /** Everything for which application code runs. */
@@ -67,7 +67,7 @@ public final class Catalog {
                 LegacyResults.NONE,
                 "",
                 SchemaLineage.EMPTY,
-                Set.of());
+                FunctionPause.NONE);
     }
 
     private Catalog(
@@ -78,9 +78,9 @@ public final class Catalog {
             LegacyResults legacyResults,
             String applicationId,
             SchemaLineage lineage,
-            Set<String> pausedFunctionNames) {
+            FunctionPause pause) {
         this.history = history;
-        this.pausedFunctionNames = pausedFunctionNames;
+        this.pause = pause;
         this.declarations = declarations;
         this.version = version;
         this.monitor = monitor;
@@ -131,33 +131,30 @@ public final class Catalog {
 
     /** Returns this version for a cluster that has run the schemas of history, with which it must be compatible. */
     public Catalog withHistory(List<Schema> history, LegacyResults newLegacyResults) {
-        return new Catalog(
-                declarations, version, monitor, history, newLegacyResults, applicationId, lineage, pausedFunctionNames);
+        return new Catalog(declarations, version, monitor, history, newLegacyResults, applicationId, lineage, pause);
     }
 
     /** Like {@link #withHistory}, for a release of the directory. newLineage names the schemas of history. */
     public Catalog withRelease(
             String newApplicationId, SchemaLineage newLineage, List<Schema> history, LegacyResults newLegacyResults) {
         return new Catalog(
-                declarations,
-                version,
-                monitor,
-                history,
-                newLegacyResults,
-                newApplicationId,
-                newLineage,
-                pausedFunctionNames);
+                declarations, version, monitor, history, newLegacyResults, newApplicationId, newLineage, pause);
     }
 
-    /** Returns this release, in which exactly the functions with these names execute no call. */
-    public Catalog withPausedFunctions(Set<String> names) {
-        return names.equals(pausedFunctionNames)
+    /** Returns this release, in which exactly the functions of newPause execute no call. */
+    public Catalog withPause(FunctionPause newPause) {
+        return newPause.equals(pause)
                 ? this
-                : new Catalog(declarations, version, monitor, history, legacyResults, applicationId, lineage, names);
+                : new Catalog(declarations, version, monitor, history, legacyResults, applicationId, lineage, newPause);
+    }
+
+    public FunctionPause getPause() {
+        return pause;
     }
 
     public boolean isPaused(TransactionFunction<?, ?> function) {
-        return !pausedFunctionNames.isEmpty() && pausedFunctionNames.contains(function.getName());
+        Set<String> names = pause.functionNames();
+        return !names.isEmpty() && names.contains(function.getName());
     }
 
     /** Returns whether the rows of table can have an enum constant that only an earlier deploy has declared. */
@@ -179,7 +176,7 @@ public final class Catalog {
                 || (version >= 0
                         && !(applicationId.equals(current.applicationId)
                                 && lineage.equals(current.lineage)
-                                && pausedFunctionNames.equals(current.pausedFunctionNames)));
+                                && pause.equals(current.pause)));
     }
 
     public SchemaLineage getLineage() {

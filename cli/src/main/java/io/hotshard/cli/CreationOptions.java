@@ -1,5 +1,7 @@
 package io.hotshard.cli;
 
+import io.hotshard.server.application.LoadedApplication;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,4 +27,14 @@ final class CreationOptions {
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node, such as warmUpMs=0.")
     Map<String, Long> settings = new TreeMap<>();
+
+    @Option(names = "--allow-missing-classes", description = "Accepts a jar that lacks optional dependencies.")
+    private boolean allowMissingClasses;
+
+    /** Throws ConfigurationException if deploy would refuse applicationJar for its missing classes. */
+    void checkLibraries() throws IOException {
+        if (applicationJar != null && !allowMissingClasses) {
+            LoadedApplication.checkLibraries(LoadedApplication.readJar(applicationJar));
+        }
+    }
 }

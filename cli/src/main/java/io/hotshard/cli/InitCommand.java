@@ -74,6 +74,7 @@ final class InitCommand extends BaseCommand {
                                 Transport.selectDefault(Stream.concat(nodes.stream(), reservedNodes.stream())
                                         .toList())))
                 .withReservedNodes(reservedNodes);
+        creation.checkLibraries();
         new ClusterInitializer(cluster, creation.settings, dataDirectory, creation.applicationJar)
                 .writeCluster(directory, sharedConfig);
         printInstructions(cluster);

@@ -43,6 +43,7 @@ final class LocalCommand {
 
         @Override
         public Integer call() throws IOException {
+            creation.checkLibraries();
             LocalCluster cluster = LocalCluster.startCluster(
                     directory,
                     new LocalClusterOptions(

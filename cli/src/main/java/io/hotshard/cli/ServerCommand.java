@@ -1,6 +1,7 @@
 package io.hotshard.cli;
 
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.server.Server;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.node.IncompatibleReleaseException;
@@ -74,6 +75,7 @@ final class ServerCommand extends BaseCommand {
     private static boolean isPermanentFailure(Throwable failure) {
         return failure instanceof UnsupportedFormatException
                 || failure instanceof IncompatibleReleaseException
+                || failure instanceof IncompatibleApplicationException
                 || (failure.getCause() != null && isPermanentFailure(failure.getCause()));
     }
 }

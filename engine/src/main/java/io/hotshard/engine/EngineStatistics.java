@@ -1,12 +1,14 @@
 package io.hotshard.engine;
 
 import io.hotshard.api.schema.SchemaLineage;
+import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.engine.statistics.Latencies;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard executor's gauges, and its counters since the replica opened.
@@ -18,6 +20,7 @@ import java.util.Map;
  * @param hotPartitions the partitions with the most calls in the last second
  * @param lineage the schemas that can have written the rows
  * @param catalogStale whether the replica has an application that must not execute on the rows
+ * @param catalogFloor the committed one, or null from a release that does not report it
  */
 public record EngineStatistics(
         int queuedCallCount,
@@ -39,4 +42,5 @@ public record EngineStatistics(
         Map<String, Latencies> latencies,
         List<HotPartition> hotPartitions,
         SchemaLineage lineage,
-        boolean catalogStale) {}
+        boolean catalogStale,
+        @Nullable CatalogFloor catalogFloor) {}

@@ -9,6 +9,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.engine.admission.HeldProbes;
+import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardLineage;
@@ -261,23 +262,32 @@ public final class ShardEngine implements StateMachine {
         }
     }
 
-    /** Ignores a catalog that does not supersede the current one. */
+    /** Takes only the paused functions from a catalog that does not supersede the current one. */
     public void updateCatalog(Catalog newCatalog) {
         if (newCatalog.supersedesCatalog(catalog)) {
-            catalog = newCatalog;
-            if (leader != null) {
-                leader.updateCatalog(newCatalog);
-            }
+            switchCatalog(newCatalog);
+        } else if (!newCatalog.getPause().equals(catalog.getPause())) {
+            switchCatalog(catalog.withPause(newCatalog.getPause()));
         }
     }
 
-    /** Returns whether this replica's application is older than the shard's rows, or unchecked against their schemas. */
+    private void switchCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        if (leader != null) {
+            leader.updateCatalog(newCatalog);
+        }
+    }
+
+    /** Returns whether this replica's application or pause is older than the shard's rows, or unchecked against their schemas. */
     public boolean isCatalogStale() {
         return !context.store().isLoadingRows()
-                && (catalog.getVersion()
-                                < ShardMetadata.readCatalogVersion(
-                                        context.store().getRows(), scratch)
-                        || !readLineage().admitsCatalog(catalog.getLineage()));
+                && (!readCatalogFloor().admitsCatalog(catalog) || !readLineage().admitsCatalog(catalog.getLineage()));
+    }
+
+    private CatalogFloor readCatalogFloor() {
+        return context.store().isLoadingRows()
+                ? CatalogFloor.INITIAL
+                : CatalogFloor.readFloor(context.store().getRows(), scratch);
     }
 
     private SchemaLineage readLineage() {
@@ -386,7 +396,8 @@ public final class ShardEngine implements StateMachine {
                 callStatistics.getLatencies(),
                 callStatistics.getHotPartitions(),
                 readLineage(),
-                catalog.getVersion() >= 0 && isCatalogStale());
+                catalog.getVersion() >= 0 && isCatalogStale(),
+                leader == null ? readCatalogFloor() : pipelineStatistics.getCommittedCatalogFloor());
     }
 
     /**

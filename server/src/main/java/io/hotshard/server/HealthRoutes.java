@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -40,6 +41,7 @@ final class HealthRoutes {
         NO_LEADER,
         REPLICA_CLOSED,
         REJOINING,
+        DEPLOYING,
         WARMING_UP,
         UNAVAILABLE;
 
@@ -53,14 +55,20 @@ final class HealthRoutes {
     private final Node node;
     private final AdminClient admin;
     private final Supplier<CompletableFuture<Verdict>> ownVerdict;
+    private final BooleanSupplier isDeploying;
     private final SharedResult<Verdict> verdict;
     private final SharedResult<NodeStatus> sharedStatus;
     private final RejoinMonitor rejoinMonitor;
     /** The directory's voter that last gave a verdict, so that only one probe waits for those before it. */
     private volatile int surveyorIndex;
 
-    /** ownVerdict surveys the cluster from this node. */
-    HealthRoutes(Node node, AdminClient admin, Supplier<CompletableFuture<Verdict>> ownVerdict) {
+    /** ownVerdict surveys the cluster from this node. isDeploying tells whether its replaced jar has yet to reach all shards. */
+    HealthRoutes(
+            Node node,
+            AdminClient admin,
+            Supplier<CompletableFuture<Verdict>> ownVerdict,
+            BooleanSupplier isDeploying) {
+        this.isDeploying = isDeploying;
         this.node = node;
         this.admin = admin;
         this.ownVerdict = ownVerdict;
@@ -95,6 +103,9 @@ final class HealthRoutes {
         Status local = judgeNode(status);
         if (local == Status.OK && isRejoining(status)) {
             return completedFuture(Status.REJOINING);
+        }
+        if (local == Status.OK && isDeploying.getAsBoolean()) {
+            return completedFuture(Status.DEPLOYING);
         }
         if (local == Status.OK && status.warmingUp()) {
             return completedFuture(Status.WARMING_UP);

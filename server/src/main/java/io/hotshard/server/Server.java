@@ -83,7 +83,8 @@ public final class Server implements AutoCloseable {
         this.console = new ConsoleRoutes(cluster, config.nodeId(), node.getTokens()::applyState);
         this.router = new HttpRouter(config.getIdentity(), node.getTokens());
         this.tokenFetcher = new PeerTokenFetcher(node.getTokens(), applications.createStartPeers());
-        this.health = new HealthRoutes(node, new AdminClient(cluster), console::getVerdict);
+        this.health = new HealthRoutes(
+                node, new AdminClient(cluster), console::getVerdict, applications::isDeployUnconfirmed);
         this.forwardingClients = new ForwardingClients(node, cluster);
     }
 

@@ -12,6 +12,7 @@ import io.hotshard.client.core.ClientOptions;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterResizer;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.application.TicketingJars;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.Transport;
@@ -21,7 +22,6 @@ import io.hotshard.ticketing.Tables;
 import io.hotshard.ticketing.WalletRequest;
 import java.io.IOException;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,10 +61,14 @@ final class NodeReplacementTest {
                         NODE_COUNT,
                         Transport.LOOPBACK,
                         Map.of("controlPollIntervalMs", 200L),
-                        hasConfiguredJar ? buildTicketingJar("configured") : null)
+                        hasConfiguredJar ? TicketingJars.buildJar(directory, "configured") : null)
                 .startAllNodes();
         if (isDeployed) {
-            runCommand(0, "deploy", buildTicketingJar("first").toString(), "--cluster=" + getClusterFilePath());
+            runCommand(
+                    0,
+                    "deploy",
+                    TicketingJars.buildJar(directory, "first").toString(),
+                    "--cluster=" + getClusterFilePath());
         }
         cluster.fundWallets();
         try (HotshardClient idleClient = cluster.connectClient();
@@ -147,7 +150,7 @@ final class NodeReplacementTest {
         cluster.file.withNode(readClusterFile().nodes().getLast()).writeFile(outdatedFile);
         String clusterOption = "--cluster=" + outdatedFile;
         runCommand(0, "backup", "--directory=" + directory.resolve("backup"), clusterOption);
-        runCommand(0, "deploy", buildTicketingJar("last").toString(), clusterOption);
+        runCommand(0, "deploy", TicketingJars.buildJar(directory, "last").toString(), clusterOption);
         runCommand(0, "export", Tables.EVENTS.getName(), clusterOption);
         runCommand(0, "isolate", "event:1", clusterOption);
         runCommand(0, "call", "getWallet", "{\"fanId\": 1}", clusterOption);
@@ -191,28 +194,6 @@ final class NodeReplacementTest {
         return client.call(Functions.GET_WALLET, new WalletRequest(fanId))
                 .getValue()
                 .balanceCents();
-    }
-
-    /** Each name gives a jar with another digest. */
-    private Path buildTicketingJar(String name) throws IOException, URISyntaxException {
-        Path classes = Path.of(Functions.class
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toURI());
-        Path jarFile = directory.resolve(name + ".jar");
-        if (Files.isDirectory(classes)) {
-            runJarTool("--create", "--file", jarFile.toString(), "-C", classes.toString(), ".");
-        } else {
-            Files.copy(classes, jarFile);
-        }
-        Files.writeString(directory.resolve("name.txt"), name);
-        runJarTool("--update", "--file", jarFile.toString(), "-C", directory.toString(), "name.txt");
-        return jarFile;
-    }
-
-    private static void runJarTool(String... arguments) {
-        assertEquals(0, ToolProvider.findFirst("jar").orElseThrow().run(System.out, System.err, arguments));
     }
 
     private void waitUntilHealthy() throws IOException {

@@ -133,6 +133,11 @@ final class SimulatedDeploymentHost implements DeploymentHost {
     }
 
     @Override
+    public @Nullable String findConfiguredJarProblem() {
+        return null;
+    }
+
+    @Override
     public void reportOutdatedApplication() {
         process.getRuntime().updateCatalog(deploys.getCatalog(-1), () -> {});
     }

@@ -9,14 +9,17 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.FunctionPause;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -116,6 +119,59 @@ final class CatalogUpdateTest {
     }
 
     @Test
+    void logsVersionOnIdleShard() {
+        SimulatedShard shard = getShard(TARGET.homeId());
+        ReplicaHost leader = shard.findLeader();
+        cluster.runFor(DELAY_MS);
+        updateReplica(leader, NEW, 1);
+        cluster.runFor(DELAY_MS);
+        assertEquals(new CatalogFloor(1, 0), leader.findStatus().engine().catalogFloor());
+
+        leader.getNode().crashProcess(false);
+
+        assertNull(submitIncrement().result());
+    }
+
+    @Test
+    void reportsNoVersionBeforeItHasCommitted() {
+        SimulatedShard shard = getShard(TARGET.homeId());
+        ReplicaHost leader = shard.findLeader();
+        shard.getHosts().stream()
+                .filter(host -> host != leader)
+                .forEach(host -> host.getNode().crashProcess(false));
+
+        updateReplica(leader, NEW, 1);
+
+        for (int elapsedMs = 0; elapsedMs < DELAY_MS; elapsedMs++) {
+            cluster.runFor(1);
+            assertEquals(CatalogFloor.INITIAL, leader.findStatus().engine().catalogFloor());
+        }
+    }
+
+    @Test
+    void executesNothingOnReplicaThatHasMissedPause() {
+        SimulatedShard shard = getShard(TARGET.homeId());
+        ReplicaHost leader = shard.findLeader();
+        updatePause(leader, 0, new FunctionPause(1, Set.of(INCREMENT.getName())));
+        cluster.runFor(DELAY_MS);
+
+        leader.getNode().crashProcess(false);
+
+        assertNull(submitIncrement().result());
+        shard.getHosts().forEach(host -> updatePause(host, 0, new FunctionPause(2, Set.of())));
+        requests.executeRequest(INCREMENT, TARGET);
+    }
+
+    @Test
+    void pausesFunctionOnNodeThatCannotLoadCurrentVersion() {
+        FunctionPause pause = new FunctionPause(0, Set.of(INCREMENT.getName()));
+
+        getShard(TARGET.homeId()).getHosts().forEach(host -> updatePause(host, -1, pause));
+
+        assertEquals(ErrorCode.FUNCTION_PAUSED, submitIncrement().error().getErrorCode());
+    }
+
+    @Test
     void executesNothingUnderVersionOlderThanMovedRangeHasUsed() {
         SimulatedShard source = getShard(TARGET.homeId());
         SimulatedShard destination = getShard(createRemoteTarget().homeId());
@@ -145,6 +201,16 @@ final class CatalogUpdateTest {
         updateAllReplicas(NEW, 3);
         cluster.runFor(DELAY_MS);
         assertEquals(List.of(new NewRow(1, 0, "new")), requests.exportTable(NEW_ROWS));
+    }
+
+    private CallOutcome<Empty> submitIncrement() {
+        return requests.submitCall(INCREMENT, TARGET, requests.createRequestId(INCREMENT))
+                .get();
+    }
+
+    private static void updatePause(ReplicaHost host, long version, FunctionPause pause) {
+        host.deliverInput(
+                replica -> replica.updateCatalog(new Catalog(OLD, version, FunctionMonitor.NONE).withPause(pause)));
     }
 
     private Target createRemoteTarget() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.FunctionPause;
 import io.hotshard.api.KeySelector;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
@@ -114,7 +115,7 @@ final class ChangedArgumentsTest {
 
     @Test
     void executesNoRequestThatWasCancelledDuringPause() {
-        cluster.deployCatalog(MASKING_CONSTRUCTOR.withPausedFunctions(Set.of(HIT.getName())));
+        cluster.deployCatalog(MASKING_CONSTRUCTOR.withPause(new FunctionPause(0, Set.of(HIT.getName()))));
         assertError(ErrorCode.REQUEST_CANCELLED, cancelHit(7));
 
         cluster.deployCatalog(MASKING_CONSTRUCTOR);
@@ -138,7 +139,7 @@ final class ChangedArgumentsTest {
 
         cluster.deployCatalog(
                 switch (change) {
-                    case PAUSE -> catalog.withPausedFunctions(Set.of(HIT.getName()));
+                    case PAUSE -> catalog.withPause(new FunctionPause(0, Set.of(HIT.getName())));
                     case REMOVAL -> createCatalog(2).withHistory(List.of(catalog.getSchema()), LegacyResults.NONE);
                     case NO_MASK -> createCatalog(2, HIT);
                 });

@@ -110,6 +110,19 @@ final class RetryAfterDeployTest {
     }
 
     @Test
+    void storesNoErrorForArgumentOfLaterVersion() {
+        deployFunction(TransactionFunction.define("credit", Credit.class, Account.class)
+                .homeIn(KIND, Credit::accountId)
+                .writes(RetryAfterDeployTest::failExecution));
+        RequestId requestId = requests.createRequestId(CREDIT);
+        assertEquals(ErrorCode.INVALID_ARGUMENT, callCredit(requestId).error().getErrorCode());
+
+        deployFunction(CREDIT);
+
+        assertEquals(Result.ok(new Account(7, 5000)), callCredit(requestId).result());
+    }
+
+    @Test
     void repeatsInvalidArgumentAfterRollback() {
         deployFunction(LIMITED_CREDIT);
         RequestId requestId = requests.createRequestId(CREDIT);

@@ -67,6 +67,7 @@ final class Commands {
                 && next != null
                 && !next.staged().equals(current.staged())
                 && next.staged().origin() == Release.Origin.COMMAND
+                && next.staged().jar() != null
                 && next.staged().schemaIndex() >= current.engines().schemaCount();
     }
 

@@ -38,7 +38,9 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
             throws IOException {
         ApplicationHistory next = new ApplicationHistory(
                 appendAbsent(schemas, List.of(application.schema())),
-                origin == Origin.CONFIGURATION ? appendAbsent(configuredIds, List.of(application.id())) : List.of(),
+                Release.isConfigurable(origin, application.jar())
+                        ? appendAbsent(configuredIds, List.of(application.id()))
+                        : List.of(),
                 firstVersion);
         return new Release(
                 version,

@@ -129,7 +129,7 @@ public record Deployment(
         if (release.version() < getNextVersion()) {
             throw new IllegalStateException("version=" + release.version() + " does not follow staged=" + staged);
         }
-        List<String> newStagedIds = release.origin() == Origin.CONFIGURATION
+        List<String> newStagedIds = Release.isConfigurable(release.origin(), release.jar())
                 ? Stream.concat(stagedIds.stream(), Stream.of(release.applicationId()))
                         .distinct()
                         .toList()

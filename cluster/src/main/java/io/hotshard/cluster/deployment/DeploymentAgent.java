@@ -170,7 +170,8 @@ public final class DeploymentAgent {
      * cluster a node must know its previous application to detect a replacement.
      */
     private boolean isReplacement(Deployment current) throws IOException {
-        return current.staged().origin() == Origin.CONFIGURATION
+        boolean isBundled = current.staged().jar() == null && configured.jar() == null;
+        return (current.staged().origin() == Origin.CONFIGURATION || isBundled)
                 && (initialDeployment != null || previousConfiguredId != null)
                 && (current.staged().applicationId().equals(previousConfiguredId)
                         || !current.readHistory(host::readPart).configuredIds().contains(configured.id()));
@@ -187,12 +188,18 @@ public final class DeploymentAgent {
             changeState(State.REFUSED);
             throw new IncompatibleApplicationException(configured, problems);
         }
+        // Like a rollback, the return to an earlier jar needs no confirmation of its missing classes.
+        String jarProblem = history.configuredIds().contains(configured.id()) ? null : host.findConfiguredJarProblem();
+        if (jarProblem != null) {
+            changeState(State.REFUSED);
+            throw new IncompatibleApplicationException(jarProblem);
+        }
         try {
             if (configured.jar() != null) {
                 Blob.writeContent(configured.jar().readContent(host::readPart), host::uploadPart);
             }
             host.submitDeployment(current.stageRelease(history.createRelease(
-                    current.getNextVersion(), configured, Origin.CONFIGURATION, host::uploadPart)));
+                    current.getNextVersion(), configured, current.staged().origin(), host::uploadPart)));
         } catch (IOException e) {
             LOGGER.warn("Cannot upload the configured application, and will retry: {}", e.toString());
         }

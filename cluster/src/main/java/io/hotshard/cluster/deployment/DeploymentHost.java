@@ -1,6 +1,7 @@
 package io.hotshard.cluster.deployment;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link DeploymentAgent} needs of the server or the simulator. Methods may block. */
 public interface DeploymentHost {
@@ -18,6 +19,10 @@ public interface DeploymentHost {
      * onRunning on any thread.
      */
     void runDeployment(Deployment deployment, Runnable onRunning) throws IOException;
+
+    /** Returns why deploy would refuse the configured jar whatever its schema, or null. */
+    @Nullable
+    String findConfiguredJarProblem() throws IOException;
 
     /** Reports that the node lacks the version that the shards run. */
     void reportOutdatedApplication();

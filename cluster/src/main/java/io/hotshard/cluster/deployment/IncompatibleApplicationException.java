@@ -1,6 +1,6 @@
 package io.hotshard.cluster.deployment;
 
-/** The application of a node's configuration would misread the cluster's data, so the node must stop. */
+/** The application of a node's configuration would misread the cluster's data or fail its calls, so the node must stop. */
 public final class IncompatibleApplicationException extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -9,5 +9,10 @@ public final class IncompatibleApplicationException extends Exception {
                 + " is incompatible with versions that this cluster has run:" + problems
                 + "\nRestore the previous " + (application.jar() == null ? "release or applicationJar" : "jar")
                 + ", and change the application with 'hotshard deploy'.");
+    }
+
+    public IncompatibleApplicationException(String jarProblem) {
+        super("the node's application jar is refused, because " + jarProblem
+                + "\nRestore the previous jar, and change the application with 'hotshard deploy'.");
     }
 }

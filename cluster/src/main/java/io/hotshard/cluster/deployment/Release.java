@@ -25,8 +25,16 @@ public record Release(
     public enum Origin {
         /** The application of init, a node's replaced jar, or the bundled application. */
         CONFIGURATION,
-        /** The deploy or restore command. From then on, the nodes' configured applications are ignored. */
+        /**
+         * The deploy or restore command. From then on, the nodes' configured jars are ignored. After a rollback to the
+         * bundled application, a later bundled one inherits this origin.
+         */
         COMMAND
+    }
+
+    /** Returns whether a node's configuration can have an application with this origin and jar, and propose its successor. */
+    static boolean isConfigurable(Origin origin, @Nullable Blob jar) {
+        return origin == Origin.CONFIGURATION || jar == null;
     }
 
     public ApplicationHistory readHistory(Blob.PartReader reader) throws IOException {

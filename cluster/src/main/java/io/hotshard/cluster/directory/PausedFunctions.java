@@ -1,6 +1,7 @@
 package io.hotshard.cluster.directory;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,7 +18,22 @@ public final class PausedFunctions {
     }
 
     public static Set<String> decodeNames(byte[] value) {
-        return new TreeSet<>(new String(value, StandardCharsets.UTF_8).lines().toList());
+        return new TreeSet<>(new String(value, StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .toList());
+    }
+
+    /** Below minRevision, the value differs from that of state, since the directory gives an equal one no new revision. */
+    public static byte[] encodeNames(Set<String> names, ClusterState state, long minRevision) {
+        SettingRecord current = state.findSetting(SETTING_NAME);
+        byte[] value = encodeNames(names);
+        if (current == null || current.version() >= minRevision || !Arrays.equals(value, current.value())) {
+            return value;
+        }
+        byte[] paddedValue = Arrays.copyOf(value, value.length + 1);
+        paddedValue[value.length] = '\n';
+        return paddedValue;
     }
 
     public static byte[] encodeNames(Set<String> names) {

@@ -16,6 +16,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -52,7 +52,10 @@ public final class NodeRuntime implements NodeHost {
     private final Map<String, Consumer<SettingListener>> undeliveredSettings = new HashMap<>();
 
     /** Guarded by this. */
-    private Set<String> pausedFunctionNames;
+    private final PauseTracker pauses;
+
+    /** The cluster version for which catalog has its pause. Written under this. */
+    private volatile int pauseClusterVersion = ClusterVersions.V1;
 
     private volatile NodeOptions options;
     private volatile Catalog catalog;
@@ -70,8 +73,8 @@ public final class NodeRuntime implements NodeHost {
                 transport, platform.getAgentDisk(), platform.getClock(), platform.createRandom(Frames.NO_SHARD));
         agent = new NodeAgent(options.nodeId(), options.initialState(), options.controlOptions(), environment, this);
         state = agent.getState();
-        pausedFunctionNames = Set.copyOf(PausedFunctions.readNames(state));
-        this.catalog = catalog.withPausedFunctions(pausedFunctionNames);
+        pauses = new PauseTracker(state);
+        this.catalog = pauses.applyPause(catalog, state, pauseClusterVersion);
         int replicaCount = state.getShardsOnNode(options.nodeId()).size() + SPARE_REPLICA_COUNT;
         // A limit can be Long.MAX_VALUE, at which the cast saturates.
         double dataBytes = (double) options.controlOptions().rowMemoryBytes()
@@ -137,6 +140,9 @@ public final class NodeRuntime implements NodeHost {
 
     /** Returns the monotonic time by which to call it again. The agent's thread. */
     public long pollAgent() {
+        if (pauseClusterVersion != getClusterVersion()) {
+            updatePauseClusterVersion();
+        }
         memoryBudget.setUnusedRowBytes(rowBudget.getSpareBytes());
         hotPartitions = agent.getHotPartitions();
         return agent.poll();
@@ -180,7 +186,7 @@ public final class NodeRuntime implements NodeHost {
 
     /** Switches the replicas of data shards, present and future, to release. onUpdated then runs on any thread. */
     public synchronized void updateCatalog(Catalog release, Runnable onUpdated) {
-        Catalog newCatalog = release.withPausedFunctions(pausedFunctionNames);
+        Catalog newCatalog = pauses.applyPause(release, state, pauseClusterVersion);
         catalog = newCatalog;
         List<ReplicaLifecycle> dataReplicas = getReplicas().stream()
                 .filter(replica -> replica.getShardId() != DirectoryShard.SHARD_ID)
@@ -310,8 +316,15 @@ public final class NodeRuntime implements NodeHost {
     }
 
     private synchronized void pauseFunctions(SettingRecord setting, Runnable onApplied) {
-        pausedFunctionNames = Set.copyOf(PausedFunctions.decodeNames(setting.value()));
+        pauses.receiveSetting(setting);
         updateCatalog(catalog, onApplied);
+    }
+
+    private synchronized void updatePauseClusterVersion() {
+        pauseClusterVersion = getClusterVersion();
+        if (state.findSetting(PausedFunctions.SETTING_NAME) != null) {
+            updateCatalog(catalog, () -> {});
+        }
     }
 
     private void deliverSetting(String settingName) {

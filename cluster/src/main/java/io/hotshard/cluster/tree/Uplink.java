@@ -79,7 +79,10 @@ public final class Uplink {
         network.sendFrame(parentNodeId, lastReport.encodeFrame());
     }
 
-    /** Lets a node that lost its cached state recover it while the directory is down. */
+    /**
+     * Lets a node that lost its cached state recover it while the directory is down. It also asks the nodes that share a
+     * shard with it, since its replica cannot lead without the deploys and pauses that they have logged.
+     */
     private void requestUpdate(ClusterState state) {
         List<Integer> neighborIds = IntStream.rangeClosed(1, state.getNodes().size())
                 .map(offset -> (nodeId + offset) % state.getNodes().size())
@@ -88,9 +91,17 @@ public final class Uplink {
                 .limit(NEIGHBOR_COUNT)
                 .boxed()
                 .toList();
-        if (!neighborIds.isEmpty()) {
-            int neighborId = neighborIds.get(updateRequestCount++ % neighborIds.size());
-            network.sendFrame(neighborId, new UpdateRequest(state.getVersion()).encodeFrame());
+        List<Integer> shardPeerIds = state.getShardsOnNode(nodeId).stream()
+                .flatMap(shard -> shard.getDataNodeIds().stream())
+                .filter(peerId -> peerId != nodeId && !neighborIds.contains(peerId))
+                .distinct()
+                .toList();
+        for (List<Integer> candidateIds : List.of(neighborIds, shardPeerIds)) {
+            if (!candidateIds.isEmpty()) {
+                int candidateId = candidateIds.get(updateRequestCount % candidateIds.size());
+                network.sendFrame(candidateId, new UpdateRequest(state.getVersion()).encodeFrame());
+            }
         }
+        updateRequestCount++;
     }
 }

@@ -38,6 +38,7 @@ public final class CommitPipeline {
         long requiredRound;
         long expiryFloorMs;
         long lastId;
+        CatalogFloor catalogFloor = CatalogFloor.INITIAL;
 
         Batch(int shardId, RowStore rows) {
             undoLog = new UndoLog(rows);
@@ -96,6 +97,7 @@ public final class CommitPipeline {
         this.effects = new EffectWriter(
                 store.getRows(), store.getResults(), metadata::recordResult, metadata.getLineage()::getValue);
         this.openBatch = new Batch(shardId, store.getRows());
+        statistics.recordCommittedCatalogFloor(metadata.getLoggedCatalogFloor());
     }
 
     public EffectWriter getEffects() {
@@ -226,7 +228,7 @@ public final class CommitPipeline {
 
     /** Returns when the open batch should close, or Long.MAX_VALUE if it is empty or must wait for a commit. */
     public long getCloseDeadlineNs() {
-        if (isOpenBatchEmpty() && !metadata.isFloorLoggingDue(store.getResults())) {
+        if (isOpenBatchEmpty() && !metadata.isFloorLoggingDue(store.getResults()) && !metadata.isCatalogLoggingDue()) {
             return Long.MAX_VALUE;
         }
         if (isOpenBatchFull()) {
@@ -255,6 +257,7 @@ public final class CommitPipeline {
             batch.undoLog = effects.exchangeUndoLog(batch.undoLog);
             batch.expiryFloorMs = metadata.getExpiryFloorMs();
             batch.lastId = metadata.getLastId();
+            batch.catalogFloor = metadata.getLoggedCatalogFloor();
             statistics.recordBatch(payload.length);
         } else {
             batch.requiredRound = replica.requestConfirmation();
@@ -283,6 +286,7 @@ public final class CommitPipeline {
                     store.getResults().expireBefore(batch.expiryFloorMs);
                 }
                 committedLastId = batch.lastId;
+                statistics.recordCommittedCatalogFloor(batch.catalogFloor);
                 commitListener.run();
             }
             statistics.recordRelease(batch.replies.getReplyCount(), batch.latencies, nowNs);

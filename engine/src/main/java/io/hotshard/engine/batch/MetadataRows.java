@@ -16,6 +16,7 @@ final class MetadataRows {
     static final long INHERITED_BOUNDS_KEY = 5;
     static final long LINEAGE_KEY = 6;
     static final long RETENTION_KEY = 7;
+    static final long PAUSE_KEY = 8;
 
     private MetadataRows() {}
 

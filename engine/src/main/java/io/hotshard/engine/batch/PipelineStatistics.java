@@ -15,6 +15,7 @@ public final class PipelineStatistics {
     private long batchCount;
     private long batchBytes;
     private long replyCount;
+    private CatalogFloor committedCatalogFloor = CatalogFloor.INITIAL;
 
     void recordBatch(int byteCount) {
         batchCount++;
@@ -27,6 +28,15 @@ public final class PipelineStatistics {
         if (call != null && nowNs - call.arrivalNs() >= RateLimitedLog.SLOW_CALL_NS) {
             slowCallLog.logWarning(nowNs, () -> call + " commitMs=" + NANOSECONDS.toMillis(nowNs - call.endNs()));
         }
+    }
+
+    void recordCommittedCatalogFloor(CatalogFloor floor) {
+        committedCatalogFloor = floor;
+    }
+
+    /** Valid while the replica leads, when its rows can have a higher floor that has yet to commit. */
+    public CatalogFloor getCommittedCatalogFloor() {
+        return committedCatalogFloor;
     }
 
     public long countReplies() {

@@ -3,6 +3,7 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CatalogFloor.PauseRow;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.results.ResultStore;
@@ -32,7 +33,11 @@ public final class ShardMetadata {
     private final InheritedBounds inheritedBounds;
     private final IdCounter ids;
     private final ShardLineage lineage;
-    private long catalogVersion;
+    private CatalogFloor catalogFloor;
+    private CatalogFloor loggedCatalogFloor;
+    /** That of the leader's catalog. */
+    private long pauseRevision;
+
     private long loggedTimeMs;
     private long loggedFloorMs;
     private boolean loggingRequired;
@@ -51,7 +56,9 @@ public final class ShardMetadata {
         boolean isNewShard = MetadataRows.readRow(rows, MetadataRows.COUNTERS_KEY, encoded) == null;
         loggedTimeMs = stored.timeMs();
         loggedFloorMs = stored.expiryFloorMs();
-        catalogVersion = readCatalogVersion(rows, encoded);
+        catalogFloor = CatalogFloor.readFloor(rows, encoded);
+        loggedCatalogFloor = catalogFloor;
+        pauseRevision = catalogFloor.pauseRevision();
         time = new ShardTime(loggedTimeMs, maxClockTimeMs);
         expiry = new RequestExpiry(rows, results, time, loggedFloorMs, isNewShard, clusterCreationTimeMs, retentionMs);
         inheritedBounds = new InheritedBounds(rows, time, expiry);
@@ -119,33 +126,50 @@ public final class ShardMetadata {
     }
 
     public long getCatalogVersion() {
-        return catalogVersion;
+        return catalogFloor.version();
+    }
+
+    /** Returns the floor as of the last batch that was closed. */
+    CatalogFloor getLoggedCatalogFloor() {
+        return loggedCatalogFloor;
     }
 
     public ShardLineage getLineage() {
         return lineage;
     }
 
-    /** Records the leader's catalog, and logs its version and schemas unless it must not execute. */
+    /** Records the leader's catalog, and logs its version, pause revision and schemas unless it must not execute. */
     public void updateCatalog(Catalog catalog) {
         lineage.setCatalogLineage(catalog.getLineage());
+        pauseRevision = catalog.getPause().revision();
         if (!isCatalogStale(catalog.getVersion())) {
-            raiseCatalogVersion(catalog.getVersion());
+            raiseCatalogFloor(new CatalogFloor(catalog.getVersion(), pauseRevision));
             lineage.mergeLineage(catalog.getLineage());
         }
     }
 
     /** Returns whether the leader's catalog, which has version, is older than the rows or unchecked against their schemas. */
     public boolean isCatalogStale(long version) {
-        return version < catalogVersion || !lineage.isCatalogAdmitted();
+        return version < catalogFloor.version()
+                || pauseRevision < catalogFloor.pauseRevision()
+                || !lineage.isCatalogAdmitted();
     }
 
     /** Logs a new version with the open batch, so that no later leader executes an older one. */
     public void raiseCatalogVersion(long version) {
-        if (version > catalogVersion) {
-            catalogVersion = version;
+        raiseCatalogFloor(new CatalogFloor(Math.max(version, catalogFloor.version()), catalogFloor.pauseRevision()));
+    }
+
+    private void raiseCatalogFloor(CatalogFloor floor) {
+        if (!floor.equals(catalogFloor)) {
+            catalogFloor = floor;
             loggingRequired = true;
         }
+    }
+
+    /** Returns whether a deploy or a pause needs a batch of its own, since its command waits also for an idle shard. */
+    boolean isCatalogLoggingDue() {
+        return loggingRequired && !catalogFloor.equals(loggedCatalogFloor) && canAllocateIds();
     }
 
     /**
@@ -387,6 +411,11 @@ public final class ShardMetadata {
         inheritedBounds.writeChanges(effects);
         ids.writeChanges(effects);
         lineage.writeChanges(effects);
+        if (catalogFloor.pauseRevision() != loggedCatalogFloor.pauseRevision()) {
+            PauseRow row = new PauseRow(catalogFloor.pauseRevision());
+            MetadataRows.writeRecord(effects, MetadataRows.PAUSE_KEY, PauseRow.class, row);
+        }
+        loggedCatalogFloor = catalogFloor;
         loggedTimeMs = time.getTimeMs();
         loggedFloorMs = expiry.getFloorMs();
         loggingRequired = false;
@@ -395,7 +424,7 @@ public final class ShardMetadata {
         encoded.writeLong(loggedTimeMs);
         // Each batch takes an ID, so that the counter identifies a position in the log.
         encoded.writeLong(allocateId());
-        encoded.writeLong(catalogVersion);
+        encoded.writeLong(catalogFloor.version());
         effects.putSystemRow(SystemTables.METADATA, MetadataRows.COUNTERS_KEY, 0, encoded);
     }
 

@@ -13,8 +13,9 @@ import io.hotshard.protocol.CallError;
  * executed the request, so the call is routed and looked up like any write, and is refused only if it has no result.
  *
  * @param outcome UNKNOWN if the constructor has failed for a reason that a later attempt need not have
+ * @param isUndecodable whether the arguments do not fit this version's schema, so that they can fit a later one's
  */
-public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, String message) {
+public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, String message, boolean isUndecodable) {
     private static final PartitionKind KIND = PartitionKind.define("unknown");
 
     public static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
@@ -29,7 +30,7 @@ public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, S
      * attempts has an effect, so a delayed attempt must not execute under another version.
      */
     public boolean isFinal() {
-        if (outcome == Outcome.UNKNOWN) {
+        if (outcome == Outcome.UNKNOWN || isUndecodable) {
             return false;
         }
         return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE || code == ErrorCode.FUNCTION_FAILED;

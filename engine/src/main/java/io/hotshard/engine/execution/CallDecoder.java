@@ -141,6 +141,9 @@ final class CallDecoder {
                 return false;
             }
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
+            if (thrown instanceof MalformedDataException) {
+                return refuseUndecodableArguments(catalog, call, frame, function, error.message());
+            }
             if (!isSpeculative && catalog.getMonitor().permitsRetry(function)) {
                 error = new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, error.message());
             }
@@ -177,6 +180,22 @@ final class CallDecoder {
         }
     }
 
+    /**
+     * The caller can have a version that this shard has yet to get, so the error is not stored. A front end has checked a
+     * transcoded call against its own version, and answers UNKNOWN_FUNCTION with UNAVAILABLE.
+     */
+    private boolean refuseUndecodableArguments(
+            Catalog catalog, ClientCall call, CallFrame frame, TransactionFunction<?, ?> function, String message) {
+        ErrorCode code = call.hasFlag(CallFlags.TRANSCODED) ? ErrorCode.UNKNOWN_FUNCTION : ErrorCode.INVALID_ARGUMENT;
+        return function.isReadOnly()
+                ? refuseCall(call, code, message)
+                : deferRefusal(
+                        catalog,
+                        call,
+                        frame,
+                        new InvalidCall(call.partitionHash, code, Outcome.NOT_APPLIED, message, true));
+    }
+
     /** A transient failure is not stored, so a delayed attempt can still execute. */
     private boolean refuseArguments(
             Catalog catalog,
@@ -188,25 +207,28 @@ final class CallDecoder {
         Outcome outcome = isTransient && !error.code().isRetryable() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
         return function.isReadOnly()
                 ? refuseCall(call, error.code(), error.message())
-                : deferRefusal(catalog, call, frame, error.code(), outcome, error.message());
+                : deferRefusal(
+                        catalog,
+                        call,
+                        frame,
+                        new InvalidCall(call.partitionHash, error.code(), outcome, error.message(), false));
     }
 
     private boolean deferRefusal(Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
-        return deferRefusal(catalog, call, frame, code, Outcome.NOT_APPLIED, message);
+        return deferRefusal(
+                catalog, call, frame, new InvalidCall(call.partitionHash, code, Outcome.NOT_APPLIED, message, false));
     }
 
     /** Makes call an {@link InvalidCall}, or refuses a call without a request ID at once. */
-    private boolean deferRefusal(
-            Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, Outcome outcome, String message) {
+    private boolean deferRefusal(Catalog catalog, ClientCall call, CallFrame frame, InvalidCall arguments) {
         if (!hasRequestId(frame)) {
-            return refuseCall(call, code, message);
+            return refuseCall(call, arguments.code(), arguments.message());
         }
         if (call.signature != null
                 && call.homeRole == HomeRole.HOME
                 && !checkDeclaredHome(call, call.signature, frame)) {
             return false;
         }
-        InvalidCall arguments = new InvalidCall(call.partitionHash, code, outcome, message);
         call.bindArguments(catalog, InvalidCall.FUNCTION, arguments, frame.getArgumentLength());
         computeFingerprints(call, frame);
         return true;

@@ -117,7 +117,8 @@ final class ShardAssessment {
                 ? summary.withProblem(
                         Health.UNAVAILABLE,
                         "its rows need a version of the application that its nodes lack;"
-                                + " if this lasts, the directory has lost a deploy, so run 'hotshard deploy'")
+                                + " if this lasts, the directory has lost a deploy, so run 'hotshard deploy',"
+                                + " or a pause or resume, so repeat that 'hotshard function' command")
                 : summary;
     }
 

@@ -16,11 +16,13 @@ import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.DeploymentAgent;
 import io.hotshard.cluster.deployment.DeploymentAgent.DurableState;
+import io.hotshard.cluster.deployment.DeploymentAgent.State;
 import io.hotshard.cluster.deployment.DeploymentHost;
 import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.protocol.legacy.LegacyVersion;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.InitialApplication;
@@ -73,6 +75,7 @@ public final class ApplicationHost implements AutoCloseable {
     private final int nodeId;
     private final ClusterFile initialCluster;
     private final LoadedApplication configuredApplication;
+    private final byte @Nullable [] configuredJar;
     private final Catalog inactiveCatalog;
     private final ApplicationFiles files;
     private final ApplicationPeers peers;
@@ -87,6 +90,11 @@ public final class ApplicationHost implements AutoCloseable {
     private volatile @Nullable Supplier<HotshardClient> clientSupplier;
     private volatile Consumer<LoadedApplication> applicationListener = _ -> {};
     private volatile @Nullable Running running;
+    private volatile boolean isDeployUnconfirmed;
+
+    // These belong to the maintainer's thread.
+    private @Nullable ShardConfirmation shardConfirmation;
+    private List<Integer> unconfirmedShardIds = List.of();
 
     // These belong to the loader's thread.
     private @Nullable ScheduledFuture<?> retry;
@@ -118,6 +126,7 @@ public final class ApplicationHost implements AutoCloseable {
             descriptor = configured.describeApplication(store::addConfiguredPart);
         }
         configuredApplication = configured.application;
+        configuredJar = configured.jar;
         inactiveCatalog = new Catalog(
                 configuredApplication.application(),
                 NO_VERSION,
@@ -131,7 +140,7 @@ public final class ApplicationHost implements AutoCloseable {
                 isFirstStart);
         readDeploymentOfPeers();
         try {
-            agent.runStep();
+            runAgentStep();
         } catch (IncompatibleApplicationException | UnsupportedFormatException e) {
             throw new ConfigurationException(String.valueOf(e.getMessage()), e);
         } catch (IOException | RuntimeException e) {
@@ -161,6 +170,11 @@ public final class ApplicationHost implements AutoCloseable {
                     "this node has yet to get the application that the directory names");
         }
         return current.frontEndSchemas();
+    }
+
+    /** Returns whether this node deploys its configured application, and a shard can still run the replaced one. */
+    public boolean isDeployUnconfirmed() {
+        return isDeployUnconfirmed;
     }
 
     /** Returns a client of the other nodes, with a timeout that is short enough for a node's start. */
@@ -224,7 +238,7 @@ public final class ApplicationHost implements AutoCloseable {
         }
         try {
             input.deliverInput();
-            boolean isComplete = agent.runStep();
+            boolean isComplete = runAgentStep();
             lastFailure = "";
             retryDelayMs = MIN_RETRY_DELAY_MS;
             if (isComplete) {
@@ -242,12 +256,43 @@ public final class ApplicationHost implements AutoCloseable {
         }
     }
 
+    private boolean runAgentStep() throws IOException, IncompatibleApplicationException {
+        try {
+            return agent.runStep();
+        } finally {
+            if (agent.getState() == State.PROPOSING || agent.getState() == State.AWAITING_DEPLOY) {
+                isDeployUnconfirmed = true;
+            }
+        }
+    }
+
+    private void confirmDeploy() throws IOException {
+        Running current = running;
+        if (!isDeployUnconfirmed || current == null) {
+            return;
+        }
+        long version = current.engineCatalog().getVersion();
+        if (shardConfirmation == null) {
+            List<ClusterFile.Node> nodes =
+                    PeerNodes.listNodes(Objects.requireNonNull(node).getClusterState());
+            shardConfirmation =
+                    ShardConfirmation.createForVersion(new AdminClient(initialCluster.withNodes(nodes)), version);
+        }
+        List<Integer> shardIds = shardConfirmation.fetchUnconfirmedShardIds();
+        if (!shardIds.isEmpty() && !shardIds.equals(unconfirmedShardIds)) {
+            LOGGER.warn("This node is not ready until shardIds={} have confirmed version={}", shardIds, version);
+        }
+        unconfirmedShardIds = shardIds;
+        isDeployUnconfirmed = !shardIds.isEmpty();
+    }
+
     private void runMaintenance() {
         try {
             store.maintainFiles();
+            confirmDeploy();
             narrowLegacyVersions();
         } catch (IOException | InterruptedException e) {
-            LOGGER.debug("Cannot narrow the legacy versions now", e);
+            LOGGER.debug("Cannot confirm the deploy or narrow the legacy versions now", e);
         } catch (RuntimeException | Error e) {
             FatalFailures.reportIfOutOfMemory(e);
             LOGGER.warn("Cannot maintain the application's files, and will retry: {}", e.toString());
@@ -376,6 +421,18 @@ public final class ApplicationHost implements AutoCloseable {
             }
             loggedDeployment = deployment;
             applicationListener.accept(next.application());
+        }
+
+        @Override
+        public @Nullable String findConfiguredJarProblem() throws IOException {
+            try {
+                if (configuredJar != null) {
+                    LoadedApplication.checkLibraries(configuredJar);
+                }
+                return null;
+            } catch (ConfigurationException e) {
+                return e.getMessage();
+            }
         }
 
         @Override

@@ -73,8 +73,14 @@ public final class Deployer {
     private final AdminClient admin;
     private final ApplicationPeers nodes;
     private final Consumer<String> progress;
+    private final Duration shardTimeout;
 
     public Deployer(ClusterFile cluster, Consumer<String> progress) {
+        this(cluster, progress, ShardConfirmation.TIMEOUT);
+    }
+
+    Deployer(ClusterFile cluster, Consumer<String> progress, Duration shardTimeout) {
+        this.shardTimeout = shardTimeout;
         this.admin = new AdminClient(cluster);
         this.nodes = new ApplicationPeers(cluster);
         this.progress = progress;
@@ -126,7 +132,7 @@ public final class Deployer {
         if (target == null) {
             throw new ConfigurationException(
                     "version " + application.deployment().staged().version()
-                            + " is the first, or comes from a rollback or a restore, so there is no deploy to undo; deploy a jar instead");
+                            + " is the first, comes from a rollback or a restore, or was deployed by a release before 0.4.0, which kept no previous jar, so there is no deploy to undo; deploy a jar instead");
         }
         byte[] jar = target.jar() == null ? null : target.jar().readContent(nodes::fetchPart);
         ApplicationDescriptor candidate = (jar == null ? ApplicationCode.loadFile(null) : ApplicationCode.loadJar(jar))
@@ -173,15 +179,14 @@ public final class Deployer {
         return new Plan(deployment, version, jar, candidate, history, active, isRollback);
     }
 
-    /** Returns the new version, once all live nodes run it. */
+    /** Returns the new version, once no shard can run an earlier one. */
     public long runPlan(Plan plan) throws IOException {
         byte[] jar = plan.jar();
         if (jar != null) {
             Blob.writeContent(jar, nodes::uploadPart);
         }
-        // The bundled application follows the installed release, as it did before the deploy.
-        Origin origin = jar == null ? Origin.CONFIGURATION : Origin.COMMAND;
-        Release release = plan.history().createRelease(plan.version(), plan.candidate(), origin, nodes::uploadPart);
+        Release release =
+                plan.history().createRelease(plan.version(), plan.candidate(), Origin.COMMAND, nodes::uploadPart);
         deployRelease(
                 plan.checked(),
                 release,
@@ -191,7 +196,7 @@ public final class Deployer {
         return release.version();
     }
 
-    /** Returns once all live nodes run release. Fails if another deploy has begun since checked was read. */
+    /** Returns once all live nodes run release, and all shards have logged it. Fails if another deploy has begun since checked was read. */
     void deployRelease(Deployment checked, Release release, Staging staging) throws IOException {
         progress.accept("Staging version " + release.version() + "...");
         long stateVersion = stageRelease(checked, staging);
@@ -202,6 +207,13 @@ public final class Deployer {
                 release, stateVersion, (deployment, _) -> deployment.frontEnds().equals(release));
         progress.accept("Switching the HTTP front ends...");
         waitForPhase(release, stateVersion, (_, setting) -> setting.applied());
+        List<Integer> shardIds =
+                ShardConfirmation.createForVersion(admin, release.version()).waitForShards(shardTimeout);
+        if (!shardIds.isEmpty()) {
+            throw new IOException("shards " + shardIds + " have not confirmed version " + release.version()
+                    + ", and can still run the replaced code. The other shards run it, and these switch when their nodes"
+                    + " reach the directory; see 'hotshard status'");
+        }
     }
 
     /** Returns the version of the cluster state that has the release. Retries after a change that leaves its check valid. */

@@ -2,37 +2,75 @@ package io.hotshard.server.deploy;
 
 import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.PausedFunctions;
+import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.SettingUpdater;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** Pauses and resumes the functions of a running cluster. Each method returns the nodes that have yet to apply it. */
-public record FunctionPauser(ClusterFile cluster) {
+public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
+    public FunctionPauser(ClusterFile cluster) {
+        this(cluster, ShardConfirmation.TIMEOUT);
+    }
+
+    /** Throws IOException, and leaves the pause in place, if a shard can still execute the function. */
     public List<Integer> pauseFunction(String name) throws IOException {
         requireFunction(name);
-        return updateNames(names -> names.add(name));
+        AdminClient admin = new AdminClient(cluster);
+        List<Integer> pendingNodeIds = updateNames(admin, names -> names.add(name));
+        List<Integer> shardIds = ShardConfirmation.createForPause(admin, fetchRevision(admin), pendingNodeIds)
+                .waitForShards(shardTimeout);
+        if (!shardIds.isEmpty()) {
+            throw new IOException(
+                    "shards " + shardIds + " have not confirmed the pause, and can still execute function "
+                            + name + ". The other shards refuse it, and these do when their nodes reach the directory;"
+                            + " see 'hotshard status'");
+        }
+        return pendingNodeIds;
     }
 
     /** A paused function can be resumed also after a deploy has removed it. */
     public List<Integer> resumeFunction(String name) throws IOException {
-        if (!PausedFunctions.readNames(new AdminClient(cluster).getClusterState())
-                .contains(name)) {
+        AdminClient admin = new AdminClient(cluster);
+        if (!PausedFunctions.readNames(admin.getClusterState()).contains(name)) {
             requireFunction(name);
         }
-        return updateNames(names -> names.remove(name));
+        return updateNames(admin, names -> names.remove(name));
     }
 
-    private List<Integer> updateNames(Consumer<Set<String>> change) throws IOException {
-        return new SettingUpdater(new AdminClient(cluster)).updateSetting(PausedFunctions.SETTING_NAME, state -> {
-            Set<String> names = PausedFunctions.readNames(state);
-            change.accept(names);
-            return PausedFunctions.encodeNames(names);
-        });
+    /** A shard serves only with the revision that it has logged, so the update repeats up to any that the directory has lost. */
+    private static List<Integer> updateNames(AdminClient admin, Consumer<Set<String>> change) throws IOException {
+        long loggedRevision = admin.surveyCluster().reportsByNodeId().values().stream()
+                .flatMap(report -> report.shards().stream())
+                .map(shard -> shard.engine().catalogFloor())
+                .filter(Objects::nonNull)
+                .mapToLong(CatalogFloor::pauseRevision)
+                .max()
+                .orElse(0);
+        List<Integer> pendingNodeIds;
+        do {
+            pendingNodeIds = new SettingUpdater(admin).updateSetting(PausedFunctions.SETTING_NAME, state -> {
+                Set<String> names = PausedFunctions.readNames(state);
+                change.accept(names);
+                return PausedFunctions.encodeNames(names, state, loggedRevision);
+            });
+        } while (fetchRevision(admin) < loggedRevision);
+        return pendingNodeIds;
+    }
+
+    private static long fetchRevision(AdminClient admin) throws IOException {
+        ClusterState state = admin.waitForState(
+                current -> current.findSetting(PausedFunctions.SETTING_NAME) != null, ShardConfirmation.TIMEOUT);
+        return Objects.requireNonNull(state.findSetting(PausedFunctions.SETTING_NAME))
+                .version();
     }
 
     private void requireFunction(String name) throws IOException {

@@ -35,9 +35,8 @@ public record FrontEndSchemas(Catalog current, Catalog staged, Supplier<Completa
         return versionCheck.get().thenCompose(_ -> CompletableFuture.failedFuture(refusal));
     }
 
-    /** Formats result with the first version that declares all of it, or else without the undeclared fields. */
+    /** Formats result with the first version that declares all of it. Throws UNAVAILABLE if there is none. */
     byte[] formatResult(String functionName, byte[] result) {
-        byte[] partialJson = null;
         for (Catalog catalog : List.of(current, staged)) {
             FunctionSignature signature = catalog.findSignature(functionName);
             for (int index = 0;
@@ -48,16 +47,12 @@ public record FrontEndSchemas(Catalog current, Catalog staged, Supplier<Completa
                 if (json != null && !reader.hasRemaining()) {
                     return json;
                 }
-                partialJson = partialJson == null ? json : partialJson;
             }
         }
-        if (partialJson == null) {
-            throw new HotshardException(
-                    ErrorCode.UNAVAILABLE,
-                    Outcome.UNKNOWN,
-                    "this node lacks the version of " + functionName + " that produced the result");
-        }
-        return partialJson;
+        throw new HotshardException(
+                ErrorCode.UNAVAILABLE,
+                Outcome.UNKNOWN,
+                "this node lacks the version of " + functionName + " that produced the result");
     }
 
     private static byte @Nullable [] tryFormatResult(FunctionSignature.Version version, ByteReader result) {

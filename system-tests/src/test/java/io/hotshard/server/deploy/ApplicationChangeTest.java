@@ -24,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -105,15 +106,38 @@ final class ApplicationChangeTest {
                 "the home partition of function add changes",
                 () -> deployJar(ADDER.replaceCode("Addition::id", "Addition::amount")));
 
-        Path jarFile = new CounterJar(ADDER.source() + "class Library { static void run() {} }")
-                .insertCode("addStart", "Library.run();")
-                .buildJar(directory);
-        try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
-            Files.delete(jar.getPath("Library.class"));
-        }
+        Path jarFile = buildJarWithoutLibrary();
         Deployer deployer = new Deployer(cluster.file, _ -> {});
         assertRefused("Library, used by Counters", () -> deployer.deployJar(Files.readAllBytes(jarFile), false));
         assertEquals(1, deployer.deployJar(Files.readAllBytes(jarFile), false, true));
+    }
+
+    @Test
+    void refusesReplacementAndNewClusterWithMissingLibrary() throws IOException {
+        startCluster(1);
+        cluster.stopNode(0);
+        Path jarFile = buildJarWithoutLibrary();
+        Files.copy(
+                jarFile,
+                cluster.getNodeDirectory(0).path().resolve("application.jar"),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        assertRefused("Library, used by Counters", () -> cluster.startNode(0));
+
+        String[] init = {
+            "init",
+            "--directory",
+            directory.resolve("other").toString(),
+            "--hosts",
+            "127.0.0.1",
+            "--application",
+            jarFile.toString()
+        };
+        assertContains("Library, used by Counters", CommandRunner.runCommand(1, init));
+        CommandRunner.runCommand(
+                0,
+                Stream.concat(Stream.of(init), Stream.of("--allow-missing-classes"))
+                        .toArray(String[]::new));
     }
 
     @Test
@@ -246,6 +270,16 @@ final class ApplicationChangeTest {
         // Before the directory has stored the deployment, a node refuses a jar only after its start.
         cluster.admin.waitForState(
                 state -> state.getSettings().stream().anyMatch(SettingRecord::applied), TestCluster.TIMEOUT);
+    }
+
+    private Path buildJarWithoutLibrary() throws IOException {
+        Path jarFile = new CounterJar(ADDER.source() + "class Library { static void run() {} }")
+                .insertCode("addStart", "Library.run();")
+                .buildJar(directory);
+        try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+            Files.delete(jar.getPath("Library.class"));
+        }
+        return jarFile;
     }
 
     private void restartNode(int nodeId) throws IOException {

@@ -9,6 +9,7 @@ import io.hotshard.api.schema.Schema;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.application.TicketingJars;
 import io.hotshard.server.config.InitialApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
@@ -76,6 +77,27 @@ final class BundledApplicationTest {
         String message = cluster.getServer(0).getFatalError().get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         assertTrue(message.startsWith("the bundled application is incompatible"), message);
         assertTrue(cluster.admin.getNodeStatus(0).lacksApplication());
+    }
+
+    @Test
+    void ignoresConfiguredJarAfterRollback() throws Exception {
+        cluster = new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of());
+        cluster.startAllNodes();
+        Path jarFile = TicketingJars.buildJar(directory, "withdrawn");
+        Deployer deployer = new Deployer(cluster.file, _ -> {});
+        deployer.deployJar(Files.readAllBytes(jarFile), false);
+        deployer.runPlan(deployer.planRollback());
+        cluster.stopNode(0);
+        NodeDirectory node = cluster.getNodeDirectory(0);
+
+        try (ApplicationHost host = new ApplicationHost(
+                ApplicationCode.loadFile(jarFile),
+                node.path().resolve("data/application"),
+                cluster.file,
+                node.readConfig(),
+                false)) {
+            assertEquals(2, host.getEngineCatalog().getVersion());
+        }
     }
 
     private void createCluster(UnaryOperator<Schema> createEarlierSchema) throws IOException {

@@ -1,0 +1,22 @@
+package io.hotshard.engine.batch;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.rows.RowStore;
+
+/** The lowest version of the application, and the lowest revision of the paused functions, that a shard may execute. */
+public record CatalogFloor(long version, long pauseRevision) {
+    public static final CatalogFloor INITIAL = new CatalogFloor(0, 0);
+
+    /** The value of {@link MetadataRows#PAUSE_KEY}. Nodes give their catalogs a positive revision from cluster version 3 on. */
+    record PauseRow(long revision) {}
+
+    public static CatalogFloor readFloor(RowStore rows, ByteWriter scratch) {
+        PauseRow row = MetadataRows.readRecord(rows, MetadataRows.PAUSE_KEY, PauseRow.class);
+        return new CatalogFloor(ShardMetadata.readCatalogVersion(rows, scratch), row == null ? 0 : row.revision());
+    }
+
+    public boolean admitsCatalog(Catalog catalog) {
+        return catalog.getVersion() >= version && catalog.getPause().revision() >= pauseRevision;
+    }
+}

@@ -1,0 +1,104 @@
+package io.hotshard.server.deploy;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The only replica of one shard misses a change, while the directory serves. */
+final class ShardConfirmationTest {
+    private static final int NODE_COUNT = 5;
+    private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(1);
+    private static final CounterJar EXTENDED = CounterJar.BASE.addFunction("doNothing", "");
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    private int shardId;
+    private int replacingNodeId;
+    private int absentNodeId;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(
+                directory.resolve("cluster"),
+                NODE_COUNT,
+                1,
+                Transport.LOOPBACK,
+                Map.of("controlPollIntervalMs", 200L, "repairDelayMs", 600_000L),
+                CounterJar.BASE.buildJar(directory));
+        cluster.startAllNodes();
+        Deployer.fetchDeployment(cluster.admin);
+        ClusterState state = cluster.admin.getClusterState();
+        List<Integer> voterIds = state.getShard(DirectoryShard.SHARD_ID).getDataNodeIds();
+        List<ShardRecord> shards = state.getShards().stream()
+                .filter(shard -> !shard.isDirectory())
+                .sorted(Comparator.comparing(shard -> voterIds.containsAll(shard.getDataNodeIds())))
+                .toList();
+        shardId = shards.getFirst().shardId();
+        absentNodeId = shards.getFirst().getDataNodeIds().getFirst();
+        replacingNodeId = shards.get(1).getDataNodeIds().getFirst();
+    }
+
+    @Test
+    void failsDeployAndPauseThatShardHasNotLogged() throws IOException {
+        byte[] jar = Files.readAllBytes(EXTENDED.buildJar(directory));
+        cluster.stopNode(absentNodeId);
+
+        assertNamesShard(() -> new Deployer(cluster.file, _ -> {}, SHARD_TIMEOUT).deployJar(jar, false));
+        assertNamesShard(() -> new FunctionPauser(cluster.file, SHARD_TIMEOUT).pauseFunction("getCounter"));
+
+        cluster.startAllNodes();
+        assertEquals(2, new Deployer(cluster.file, _ -> {}, TestCluster.TIMEOUT).deployJar(jar, false));
+        new FunctionPauser(cluster.file, TestCluster.TIMEOUT).pauseFunction("getCounter");
+    }
+
+    @Test
+    void keepsNodeWithReplacedJarUnreadyUntilAllShardsHaveLoggedIt() throws IOException {
+        Path jarFile = cluster.getNodeDirectory(replacingNodeId).path().resolve("application.jar");
+        Files.copy(EXTENDED.buildJar(directory), jarFile, StandardCopyOption.REPLACE_EXISTING);
+        cluster.stopNode(absentNodeId);
+        cluster.stopNode(replacingNodeId);
+
+        cluster.startNode(replacingNodeId);
+
+        cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("DEPLOYING"));
+        cluster.startAllNodes();
+        cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("OK"));
+    }
+
+    private String probeReadiness(int nodeId) {
+        NodeHttpClient http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        return assertDoesNotThrow(() -> http.sendGet(cluster.file.getNode(nodeId), "/health/ready"))
+                .getText();
+    }
+
+    private void assertNamesShard(Executable command) {
+        String message = assertThrows(IOException.class, command).getMessage();
+        assertTrue(message.matches("shards \\[[^]]*\\b" + shardId + "\\b.* have not confirmed .*"), message);
+    }
+}
