@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 
 /** Runs commands in processes of their own, which a test can kill. Each writes to two files in directory. */
-final class CommandProcesses implements AutoCloseable {
-    record Child(Process process, Path outputFile, Path errorFile) {
+public final class CommandProcesses implements AutoCloseable {
+    public record Child(Process process, Path outputFile, Path errorFile) {
         /** Returns the standard output and the error output. */
-        String awaitExit(int expectedExitCode) throws Exception {
+        public String awaitExit(int expectedExitCode) throws Exception {
             assertTrue(process.waitFor(3, TimeUnit.MINUTES), "the process has not exited: " + readErrors());
             assertEquals(expectedExitCode, process.exitValue(), readErrors());
             return Files.readString(outputFile) + readErrors();
@@ -29,7 +29,7 @@ final class CommandProcesses implements AutoCloseable {
             return Files.readString(errorFile);
         }
 
-        void killProcess() {
+        public void killProcess() {
             process.destroyForcibly().onExit().join();
         }
     }
@@ -38,13 +38,13 @@ final class CommandProcesses implements AutoCloseable {
     private final Map<String, String> variables;
     private final List<Child> children = new ArrayList<>();
 
-    CommandProcesses(Path directory, Map<String, String> variables) {
+    public CommandProcesses(Path directory, Map<String, String> variables) {
         this.directory = directory;
         this.variables = variables;
     }
 
     /** command has the arguments of bin/hotshard, separated by spaces. */
-    Child startCommand(String command) throws IOException {
+    public Child startCommand(String command) throws IOException {
         return startJava(Stream.concat(Stream.of(Main.class.getName()), Stream.of(command.split(" +", -1)))
                 .toList());
     }
@@ -83,7 +83,7 @@ final class CommandProcesses implements AutoCloseable {
         return program.orElseGet(() -> Assumptions.abort(name + " is not installed"));
     }
 
-    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
         long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
         while (!condition.call()) {
             assertTrue(System.nanoTime() < deadlineNs, "timeout while waiting until " + description);
