@@ -130,7 +130,9 @@ final class LargeEntrySimulationTest {
             throws IOException {
         long timeMs = cluster.getEvents().getWallTimeMs();
         do {
-            assertTrue(cluster.getEvents().getWallTimeMs() < timeMs + TIMEOUT_MS, "the archive has not reached timeMs=" + timeMs);
+            assertTrue(
+                    cluster.getEvents().getWallTimeMs() < timeMs + TIMEOUT_MS,
+                    "the archive has not reached timeMs=" + timeMs);
             cluster.runFor(200);
             worker.copyBases();
             worker.archiveLog();

@@ -1,7 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.engine.EngineStatistics;
-
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static io.hotshard.testkit.LargeEntryApplication.DELETE_DOCUMENTS;
@@ -17,6 +15,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Limits;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.testkit.CounterApplication.CounterId;

@@ -18,9 +18,11 @@ public final class UnsentByteLimit {
     /** A receiver opens its window in steps, so a slow reader can miss a few checks. */
     private static final int MAX_STALLED_CHECK_COUNT = 4;
 
+    private static final int OVERSIZED_FRAME_DIVISOR = 8;
+
     private final LongSupplier limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private final AtomicBoolean hasOversizedFrame = new AtomicBoolean();
+    private final AtomicBoolean hasOversizedFrames = new AtomicBoolean();
 
     public UnsentByteLimit(LongSupplier limitBytes) {
         this.limitBytes = limitBytes;
@@ -50,7 +52,7 @@ public final class UnsentByteLimit {
         private long startedWriteCount;
         private long completedWriteCount;
         private boolean checkScheduled;
-        private int oversizedFrameBytes;
+        private long oversizedFrameBytes;
 
         private Account(Channel channel) {
             this.channel = channel;
@@ -93,21 +95,24 @@ public final class UnsentByteLimit {
         }
 
         /**
-         * Makes the frame of write the one oversized frame of all connections, if it exceeds half of the limit and there is
-         * no other. A page of the change feed holds whole log entries, so no limit may refuse it for ever. Loop thread only.
+         * Exempts a large frame of write from closing this connection, unless another connection has such frames. A page of the
+         * change feed holds whole log entries, so no limit may refuse it for ever. Loop thread only.
          */
         public void admitIfOversized(ChannelFuture write, int frameBytes) {
-            if (frameBytes > limitBytes.getAsLong() / 2 && hasOversizedFrame.compareAndSet(false, true)) {
-                oversizedFrameBytes = frameBytes;
+            if (frameBytes > limitBytes.getAsLong() / OVERSIZED_FRAME_DIVISOR
+                    && (oversizedFrameBytes > 0 || hasOversizedFrames.compareAndSet(false, true))) {
+                oversizedFrameBytes += frameBytes;
                 var _ = write.addListener(_ -> {
-                    oversizedFrameBytes = 0;
-                    hasOversizedFrame.set(false);
+                    oversizedFrameBytes -= frameBytes;
+                    if (oversizedFrameBytes == 0) {
+                        hasOversizedFrames.set(false);
+                    }
                 });
             }
         }
 
-        /** Returns the size of the frame that {@link #admitIfOversized} has admitted, or 0. Loop thread only. */
-        public int getOversizedFrameBytes() {
+        /** Returns the size of the unsent frames that {@link #admitIfOversized} has admitted. Loop thread only. */
+        public long getOversizedFrameBytes() {
             return oversizedFrameBytes;
         }
 

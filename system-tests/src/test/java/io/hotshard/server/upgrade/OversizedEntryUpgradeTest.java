@@ -47,9 +47,7 @@ class OversizedEntryUpgradeTest {
         try (LocalCluster cluster = startCluster("unreplicated-oversized-entries")) {
             // Neither entry was acknowledged, so each transaction may be whole or absent.
             long documentCount = countLines("export documents" + selectCluster(cluster), "\"owner\"");
-            assertTrue(
-                    Set.of(44_000L, 1_000L).contains(documentCount),
-                    "documentCount=" + documentCount);
+            assertTrue(Set.of(44_000L, 1_000L).contains(documentCount), "documentCount=" + documentCount);
             long messageCount = readCount(runCommand(0, cluster.getClusterFilePath(), "export", "counters"));
             assertTrue(messageCount >= ACKNOWLEDGED_MESSAGE_COUNT, "messageCount=" + messageCount);
             for (int index = 0; index < RECIPIENT_COUNT; index++) {
@@ -83,17 +81,14 @@ class OversizedEntryUpgradeTest {
             worker.killProcess();
             Path backup = directory.resolve("backup");
             processes.startCommand("backup --directory " + backup + archive).awaitExit(0);
-            assertEquals(
-                    remainingRowCount, countLines("export documents --backup " + backup, "\"owner\""));
+            assertEquals(remainingRowCount, countLines("export documents --backup " + backup, "\"owner\""));
 
             cluster.removeNode(
                     cluster.getAdminClient()
                             .locatePartition("owner:\"" + OWNER + "\"")
                             .leaderNodeId(),
                     TIMEOUT);
-            assertEquals(
-                    remainingRowCount,
-                    countLines("export documents" + selectCluster(cluster), "\"owner\""));
+            assertEquals(remainingRowCount, countLines("export documents" + selectCluster(cluster), "\"owner\""));
         }
     }
 
