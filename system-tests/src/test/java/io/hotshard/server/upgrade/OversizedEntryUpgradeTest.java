@@ -48,7 +48,10 @@ class OversizedEntryUpgradeTest {
             // Neither entry was acknowledged, so each transaction may be whole or absent.
             long documentCount = countLines("export documents" + selectCluster(cluster), "\"owner\"");
             assertTrue(Set.of(44_000L, 1_000L).contains(documentCount), "documentCount=" + documentCount);
-            long messageCount = readCount(runCommand(0, cluster.getClusterFilePath(), "export", "counters"));
+            JsonNode counter = ReleasedCluster.MAPPER.readTree(processes
+                    .startCommand("export counters" + selectCluster(cluster))
+                    .awaitExit(0));
+            long messageCount = counter.required("count").asLong();
             assertTrue(messageCount >= ACKNOWLEDGED_MESSAGE_COUNT, "messageCount=" + messageCount);
             for (int index = 0; index < RECIPIENT_COUNT; index++) {
                 assertEquals(
@@ -60,7 +63,9 @@ class OversizedEntryUpgradeTest {
                     cluster,
                     "putDocuments",
                     "{\"owner\": \"%s\", \"firstIndex\": 0, \"rowCount\": 1}".formatted(OWNER));
-            callFunction(cluster, "sendMessage", "{\"userId\": 0}");
+            assertEquals(
+                    messageCount + 1,
+                    callFunction(cluster, "sendMessage", "{\"userId\": %s}".formatted(counter.required("userId"))));
         }
     }
 
@@ -125,10 +130,7 @@ class OversizedEntryUpgradeTest {
     }
 
     private static long callFunction(LocalCluster cluster, String function, String arguments) throws IOException {
-        return readCount(runCommand(0, cluster.getClusterFilePath(), "call", function, arguments));
-    }
-
-    private static long readCount(String output) throws IOException {
+        String output = runCommand(0, cluster.getClusterFilePath(), "call", function, arguments);
         return ReleasedCluster.MAPPER.readTree(output).required("count").asLong();
     }
 
