@@ -18,6 +18,7 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.LargeEntryApplication.Mail;
 import io.hotshard.testkit.LargeEntryApplication.Range;
@@ -99,6 +100,40 @@ final class LargeEntryTest {
 
             large.cluster.getNodes().forEach(node -> node.raiseClusterVersion(ClusterVersions.V3));
             large.submitDeletion(new Range(25_000, 45_000));
+            large.checkConvergence();
+        }
+    }
+
+    /** The destination logs the original keys too. A copy that falls too far behind is abandoned, and the controller repeats it. */
+    @Test
+    void movesRangeWhoseRowsAreDeletedDuringTheCopy() {
+        try (LargeEntryCluster large = new LargeEntryCluster(1, 3, ClusterVersions.V2)) {
+            large.putDocuments(45_000);
+            ReplicaHost source = large.getDocumentShard().findLeader();
+            ShardRange range =
+                    source.findStatus().ranges().owned().getFirst().withShardId((source.getShardId() + 1) % 3);
+            ReplicaHost destination = large.cluster.getShard(range.shardId()).findLeader();
+            source.deliverInput(replica -> assertTrue(replica.startMove(range)));
+            large.cluster
+                    .getEvents()
+                    .runUntil(
+                            () -> destination.findStatus().rowCount() > 1_000,
+                            TIMEOUT_MS,
+                            large.cluster::describeShards);
+
+            large.submitDeletion(new Range(0, 13_000));
+            large.submitDeletion(new Range(13_000, 25_000));
+            large.checkConvergence();
+            large.cluster
+                    .getEvents()
+                    .runUntil(
+                            () -> {
+                                source.deliverInput(replica -> replica.startMove(range));
+                                return range.overlapsAny(
+                                        destination.findStatus().ranges().owned());
+                            },
+                            TIMEOUT_MS,
+                            large.cluster::describeShards);
             large.checkConvergence();
         }
     }
