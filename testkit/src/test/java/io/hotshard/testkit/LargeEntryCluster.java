@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.testkit.LargeEntryApplication.Id;
 import io.hotshard.testkit.LargeEntryApplication.Mail;
@@ -42,7 +43,8 @@ final class LargeEntryCluster implements AutoCloseable {
     private int documentCount;
 
     LargeEntryCluster(long seed, int replicaCount, int clusterVersion) {
-        ShardOptions shardOptions = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
+        ShardOptions shardOptions = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30)
+                .withChangeRetention(ChangeRetention.DEFAULT);
         cluster = new SimulatedCluster(
                 seed,
                 new Catalog(new LargeEntryApplication()),
