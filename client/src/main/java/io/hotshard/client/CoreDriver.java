@@ -55,6 +55,8 @@ final class CoreDriver {
     /** A failure that recurs must not open connections without a pause. */
     private static final long MIN_REPLACEMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long NODE_SOURCE_INTERVAL_MS = 1_000;
+
     private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
     private final EventLoop eventLoop;
@@ -73,6 +75,10 @@ final class CoreDriver {
 
     /** Also outlives it. */
     private final WatchTable watches;
+
+    private final NodeSource nodeSource;
+    private final Future<?> nodeSourceTimer;
+    private CompletableFuture<?> nodeSourceRead = CompletableFuture.completedFuture(null);
 
     private final Runnable pollTask = this::pollCore;
     private final Runnable timerTask = this::handleTimer;
@@ -94,7 +100,7 @@ final class CoreDriver {
     CoreDriver(ClusterFile cluster, String token, ClientOptions options, EventLoop eventLoop) {
         this(
                 cluster,
-                listAddresses(cluster),
+                listAddresses(cluster.nodes()),
                 token,
                 options,
                 eventLoop,
@@ -132,12 +138,38 @@ final class CoreDriver {
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEED_SOURCE.nextLong()));
         this.core = coreFactory.apply(seedAddresses);
+        this.nodeSource = cluster.nodeSource();
+        this.nodeSourceTimer = eventLoop.scheduleWithFixedDelay(
+                this::readNodeSource, NODE_SOURCE_INTERVAL_MS, NODE_SOURCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         eventLoop.execute(pollTask);
         eventLoop.terminationFuture().addListener(terminationListener);
     }
 
-    static Map<Integer, String> listAddresses(ClusterFile cluster) {
-        return cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address));
+    static Map<Integer, String> listAddresses(List<ClusterFile.Node> nodes) {
+        return nodes.stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address));
+    }
+
+    /** Returns at once a driver with another token, which also contacts the nodes that this one has discovered. */
+    CoreDriver createSibling(ClusterFile cluster, String token, ClientOptions options, LongSupplier tokenListVersion) {
+        CoreDriver sibling = new CoreDriver(
+                cluster, listAddresses(cluster.nodes()), token, options, eventLoop, positions, tokenListVersion);
+        var unused = invokeCore(ClientCore::getContactAddresses).thenCompose(sibling::addSeeds);
+        return sibling;
+    }
+
+    private CompletableFuture<?> addSeeds(Map<Integer, String> addressesByNodeId) {
+        return invokeCore(currentCore -> {
+            currentCore.addSeeds(addressesByNodeId);
+            return currentCore;
+        });
+    }
+
+    /** All known nodes can have been replaced while this process was paused or cut off. */
+    private void readNodeSource() {
+        if (coreFailure == null && nodeSourceRead.isDone() && core.countConnectedNodes() == 0) {
+            nodeSourceRead = CompletableFuture.supplyAsync(() -> listAddresses(nodeSource.listNodes()))
+                    .thenCompose(this::addSeeds);
+        }
     }
 
     SeenPositions getSeenPositions() {
@@ -257,6 +289,7 @@ final class CoreDriver {
 
     private void closeOnLoop() {
         closed = true;
+        nodeSourceTimer.cancel(false);
         eventLoop.terminationFuture().removeListener(terminationListener);
         try {
             watches.closeWatches(createClosedCallError());

@@ -89,7 +89,7 @@ public final class HotshardClient implements AutoCloseable {
         this.tokenListVersion = tokenListVersion;
         this.driver = new CoreDriver(
                 cluster,
-                CoreDriver.listAddresses(cluster),
+                CoreDriver.listAddresses(cluster.nodes()),
                 cluster.token(),
                 options,
                 eventLoop,
@@ -394,14 +394,7 @@ public final class HotshardClient implements AutoCloseable {
             return driver;
         }
         if (bulkDriver == null) {
-            bulkDriver = new CoreDriver(
-                    cluster,
-                    CoreDriver.listAddresses(cluster),
-                    cluster.getPrivilegedToken(),
-                    options,
-                    eventLoop,
-                    driver.getSeenPositions(),
-                    tokenListVersion);
+            bulkDriver = driver.createSibling(cluster, cluster.getPrivilegedToken(), options, tokenListVersion);
             privilegedDrivers.add(bulkDriver);
         }
         return bulkDriver;

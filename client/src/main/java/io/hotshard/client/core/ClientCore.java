@@ -172,6 +172,11 @@ public final class ClientCore {
         return pool.getContactAddresses();
     }
 
+    /** Adds nodes that the client contacts even if its directory is older than they are. */
+    public void addSeeds(Map<Integer, String> addressesByNodeId) {
+        pool.addSeeds(addressesByNodeId);
+    }
+
     /** Returns the error, such as UNAUTHENTICATED, with which a node last refused this client, or null. */
     public @Nullable CallError getRefusal() {
         return refusal;

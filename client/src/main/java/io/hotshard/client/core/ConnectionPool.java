@@ -58,7 +58,6 @@ final class ConnectionPool {
     }
 
     private final Map<Integer, String> seedAddresses;
-    private final List<Integer> seedNodeIds;
     private final @Nullable UUID clusterId;
     private final String token;
     private final Connector connector;
@@ -81,6 +80,7 @@ final class ConnectionPool {
     private final Queue<NodeConnection> queuedNodes = new ArrayDeque<>();
 
     private @Nullable Directory directory;
+    private List<Integer> seedNodeIds;
     private List<Integer> contactNodeIds;
     private int localNodeId = Frames.NO_NODE;
     private @Nullable String zone;
@@ -98,7 +98,7 @@ final class ConnectionPool {
             Clock clock,
             RandomGenerator random,
             Handler handler) {
-        this.seedAddresses = Map.copyOf(seedAddresses);
+        this.seedAddresses = new HashMap<>(seedAddresses);
         this.seedNodeIds = seedAddresses.keySet().stream().sorted().toList();
         this.clusterId = clusterId;
         this.token = token;
@@ -288,13 +288,27 @@ final class ConnectionPool {
                 formerAddressesByNodeId.put(nodeId, getAddress(nodeId));
             }
             directory = candidate;
-            contactNodeIds = Stream.concat(
-                            candidate.getServingNodeIds().stream(),
-                            seedNodeIds.stream().filter(nodeId -> nodeId >= candidate.getNodeCount()))
-                    .toList();
-            scheduleCheck(0);
+            updateContactNodes();
             handler.handleDirectory(candidate);
         }
+    }
+
+    /** A node that is already a seed keeps its address. */
+    void addSeeds(Map<Integer, String> addressesByNodeId) {
+        addressesByNodeId.forEach(seedAddresses::putIfAbsent);
+        seedNodeIds = seedAddresses.keySet().stream().sorted().toList();
+        updateContactNodes();
+    }
+
+    private void updateContactNodes() {
+        Directory current = directory;
+        contactNodeIds = current == null
+                ? seedNodeIds
+                : Stream.concat(
+                                current.getServingNodeIds().stream(),
+                                seedNodeIds.stream().filter(nodeId -> nodeId >= current.getNodeCount()))
+                        .toList();
+        scheduleCheck(0);
     }
 
     /** Corrects the directory until its next version, so that a move completes while the directory shard is down. */
