@@ -49,4 +49,5 @@ the objects at random times, which is also the loss of the site, applies the wor
 
 - A restore reads each object twice, first to verify it.
 - A backup of an archive does not keep its objects from being pruned.
-- A damaged checkpoint at a slice's end makes the whole archive unreadable until the objects from there on are deleted.
+- A worker does not resume from a damaged checkpoint at a slice's end until the objects from there on are deleted. Readers use the previous one.
+- In a large archive, `status` learns of damage inside an old object only from the worker's background reads, or with `--verify-all`.

@@ -190,6 +190,9 @@ final class ArchiveFaultTest {
             return expiry.replaceReply(nodeId, request, reply);
         };
         archiveIncrements(12);
+        assertFalse(isListed(timesMs.getLast()));
+        scenario.cluster.runFor(30_000);
+        archiveIncrements(4);
         assertFalse(isListed(gapMs));
         assertRestorable(timesMs.getLast());
 

@@ -255,7 +255,8 @@ public final class ArchiveWorker implements AutoCloseable {
         List<ChainTail> tails = tailsByShardId.values().stream()
                 .filter(tail -> tail.getEndReason() == null && tail.getChainId() < sequence)
                 .toList();
-        List<ChainTail> dueTails = Stream.concat(tails.stream(), backfills.listDueTails(sequence).stream())
+        List<ChainTail> dueTails = Stream.concat(
+                        tails.stream(), backfills.listDueTails(environment.getMonotonicNs()).stream())
                 .toList();
         environment.runTasks(dueTails, tail -> {
             try {

@@ -14,9 +14,6 @@ import java.util.function.Predicate;
  * by which the next worker finds them. One thread at a time.
  */
 final class Backfills implements AutoCloseable {
-    /** A read of an unresponsive replica delays the object of all shards, so only one in this many objects waits for it. */
-    private static final int RETRY_INTERVAL = 10;
-
     private final CatalogEditor catalog;
     private final List<ChainTail> tails = new ArrayList<>();
 
@@ -32,11 +29,8 @@ final class Backfills implements AutoCloseable {
         return List.copyOf(tails);
     }
 
-    /** Returns the tails that read for the object of sequence. */
-    List<ChainTail> listDueTails(long sequence) {
-        return tails.stream()
-                .filter(tail -> !tail.suspectsExpiry() || sequence % RETRY_INTERVAL == 0)
-                .toList();
+    List<ChainTail> listDueTails(long nowNs) {
+        return tails.stream().filter(tail -> nowNs >= tail.getRetryTimeNs()).toList();
     }
 
     /** Moves the end of each chain that has grown to the object of sequence. */

@@ -34,6 +34,9 @@ final class ChainTail implements AutoCloseable {
     /** A slow connection to one replica must not delay the object of all shards. */
     private static final long MAX_FETCH_NS = 2_000_000_000;
 
+    /** After a failed read, a backfill pauses for this multiple of its duration, since it has delayed the object of all shards. */
+    private static final int RETRY_DELAY_RATIO = 4;
+
     private final int shardId;
     private final long chainId;
     private final CatalogEditor catalog;
@@ -48,6 +51,7 @@ final class ChainTail implements AutoCloseable {
     private long throughMs;
     private long archivedTimeMs;
     private long logBytes;
+    private long retryTimeNs = Long.MIN_VALUE;
     private @Nullable Barrier pendingBarrier;
     private @Nullable String endReason;
 
@@ -91,6 +95,10 @@ final class ChainTail implements AutoCloseable {
     /** Returns the throughMs of the last object that this worker has written, or 0. */
     long getArchivedTimeMs() {
         return archivedTimeMs;
+    }
+
+    long getRetryTimeNs() {
+        return retryTimeNs;
     }
 
     /** See {@link LogFetcher#suspectsExpiry}. */
@@ -190,7 +198,7 @@ final class ChainTail implements AutoCloseable {
     }
 
     private boolean fetchChunks(AtomicLong remainingBytes, long restorableTimeMs) throws IOException {
-        long deadlineNs = fetcher.getMonotonicNs() + MAX_FETCH_NS;
+        long startNs = fetcher.getMonotonicNs();
         long endIndex = Long.MAX_VALUE;
         do {
             BackupMessage reply = fetcher.fetchEntries(index, position, restorableTimeMs);
@@ -202,6 +210,8 @@ final class ChainTail implements AutoCloseable {
                 return false;
             }
             if (!(reply instanceof LogChunk chunk)) {
+                long nowNs = fetcher.getMonotonicNs();
+                retryTimeNs = nowNs + RETRY_DELAY_RATIO * (nowNs - startNs);
                 throw new IOException(((Refusal) reply).reason());
             }
             long startBytes = logBytes;
@@ -211,7 +221,7 @@ final class ChainTail implements AutoCloseable {
             if (chunk.entries().isEmpty() || endReason != null) {
                 return false;
             }
-        } while (index < endIndex && remainingBytes.get() > 0 && fetcher.getMonotonicNs() < deadlineNs);
+        } while (index < endIndex && remainingBytes.get() > 0 && fetcher.getMonotonicNs() - startNs < MAX_FETCH_NS);
         return index < endIndex;
     }
 

@@ -24,8 +24,8 @@ import java.util.TreeSet;
 
 /** Reads one shard's log from its cheapest replica that has it. One thread at a time. */
 final class LogFetcher {
-    /** After this many reads that only an unavailable replica could serve, later times should not wait for it. */
-    private static final int MAX_UNCERTAIN_EXPIRY_COUNT = 10;
+    /** Outlasts a node's restart. After it, later times no longer wait for the one replica that can have the next entry. */
+    private static final long UNCERTAIN_EXPIRY_TIMEOUT_NS = 30_000_000_000L;
 
     private static final long LAG_CHECK_INTERVAL_NS = 1_000_000_000;
 
@@ -39,7 +39,11 @@ final class LogFetcher {
     private final CostLimit costLimit = new CostLimit();
     private int replicaIndex = CostLimit.PREFERRED_REPLICA_INDEX;
     private long readCount;
-    private int expiryCount;
+
+    /** When a replica first reported the expiry of the next entry, or Long.MAX_VALUE. */
+    private long firstExpiryNs = Long.MAX_VALUE;
+
+    private boolean suspectsExpiry;
     private ExpiryProof expiryProof = new ExpiryProof();
     private long nextLagCheckNs;
 
@@ -85,7 +89,8 @@ final class LogFetcher {
                         }
                     } else if (reply instanceof LogChunk || reply instanceof LogGap) {
                         costLimit.recordProgress();
-                        expiryCount = 0;
+                        firstExpiryNs = Long.MAX_VALUE;
+                        suspectsExpiry = false;
                         expiryProof = new ExpiryProof();
                         return reply;
                     } else if (reply instanceof CostRefusal refusal) {
@@ -102,14 +107,17 @@ final class LogFetcher {
             }
         }
         costLimit.resetLimit(SourceCost.FOLLOWER);
-        expiryCount += expiredNodeIds.isEmpty() ? 0 : 1;
+        if (!expiredNodeIds.isEmpty()) {
+            firstExpiryNs = Math.min(firstExpiryNs, environment.getMonotonicNs());
+            suspectsExpiry = environment.getMonotonicNs() - firstExpiryNs >= UNCERTAIN_EXPIRY_TIMEOUT_NS;
+        }
         return new Refusal(
                 "no replica serves the log; expiredNodeIds=" + expiredNodeIds + "; by node ID: " + failuresByNodeId);
     }
 
     /** Returns whether the next entry has long been missing from all replicas that answer. */
     boolean suspectsExpiry() {
-        return expiryCount > MAX_UNCERTAIN_EXPIRY_COUNT;
+        return suspectsExpiry;
     }
 
     /**
