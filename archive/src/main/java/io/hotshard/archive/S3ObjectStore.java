@@ -32,7 +32,8 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
                     RequestBody.fromBytes(content));
             return true;
         } catch (SdkException | UncheckedIOException e) {
-            if (hasStatus(e, PRECONDITION_FAILED)) {
+            // A server that refuses a large body can close the connection before the client reads the status.
+            if (hasStatus(e, PRECONDITION_FAILED) || (!(e instanceof S3Exception) && readObject(name, 0, 1) != null)) {
                 return false;
             }
             throw createError("create object=" + name, e);

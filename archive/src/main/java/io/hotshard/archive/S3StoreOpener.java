@@ -46,6 +46,9 @@ public final class S3StoreOpener implements ObjectStore.Opener {
                 .overrideConfiguration(settings ->
                         settings.defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SOCKET_TIMEOUT))
+                // If "100 Continue" comes late, the request sends no body, and the server then blocks the key while it
+                // waits for one.
+                .serviceConfiguration(settings -> settings.expectContinueEnabled(false))
                 // Each block has a checksum of its own, and not all servers accept those of the SDK.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);

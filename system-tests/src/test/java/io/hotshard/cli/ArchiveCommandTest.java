@@ -143,6 +143,15 @@ final class ArchiveCommandTest {
         }
     }
 
+    /** Opening a FIFO blocks, as any request to an unresponsive file server does. */
+    @Test
+    void failsIfTheStoreDoesNotAnswer() throws Exception {
+        Path descriptor = Files.createDirectories(directory.resolve("archive")).resolve("archive");
+        processes.startProgram(List.of("mkfifo", descriptor.toString())).awaitExit(0);
+
+        assertFailure("hotshard: cannot read object=archive", "archive status" + archiveOptions);
+    }
+
     @Test
     void refusesInvalidOptions() {
         assertTrue(runInProcess(2, "backup --time 2027-01-01T00:00:00Z --directory " + directory)

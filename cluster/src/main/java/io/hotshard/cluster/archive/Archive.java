@@ -16,6 +16,7 @@ public final class Archive {
     private static final Logger LOGGER = LoggerFactory.getLogger(Archive.class);
     private static final String DESCRIPTOR_NAME = "archive";
 
+    private static final int MAX_DESCRIPTOR_BYTES = 4096;
     private static final String PROBE_NAME = "conditional-write-probe";
 
     /** Never changes. */
@@ -145,6 +146,6 @@ public final class Archive {
     private static Descriptor readDescriptor(ObjectStore store) throws IOException {
         ArchiveObjects objects = new ArchiveObjects(store, "");
         return objects.decodeBlock(
-                DESCRIPTOR_NAME, Descriptor.class, objects.readBytes(DESCRIPTOR_NAME, 0, Integer.MAX_VALUE));
+                DESCRIPTOR_NAME, Descriptor.class, objects.readBytes(DESCRIPTOR_NAME, 0, MAX_DESCRIPTOR_BYTES));
     }
 }
