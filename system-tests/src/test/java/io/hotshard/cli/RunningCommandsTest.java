@@ -28,6 +28,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Changes the nodes or the archive's store under long-running commands and clients. */
 final class RunningCommandsTest {
+    private static final String INCREMENT = "call increment {\"homeId\":1,\"otherId\":1}";
+
     @TempDir
     private Path directory;
 
@@ -145,6 +148,69 @@ final class RunningCommandsTest {
 
         String output = worker.awaitExit(1);
         assertTrue(output.contains("object=archive is missing"), output);
+    }
+
+    @Test
+    void workerContinuesAfterARestoreOfCopiesThatLackAShard() throws Exception {
+        Path dataPath = cluster.getNodeDirectory(0).path().resolve("data");
+        Path copyPath = directory.resolve("data-copy");
+        cluster.stopNode(0);
+        processes
+                .startProgram(List.of("cp", "-a", dataPath.toString(), copyPath.toString()))
+                .awaitExit(0);
+        cluster.startAllNodes();
+        Child worker = startWorker();
+        runCommand("isolate counter:1");
+        runCommand(INCREMENT);
+        waitForArchive();
+        worker.killProcess();
+        cluster.stopNode(0);
+        cluster.deleteData(0);
+        Files.move(copyPath, dataPath, StandardCopyOption.REPLACE_EXISTING);
+        cluster.startAllNodes();
+        startWorker();
+
+        runCommand(INCREMENT);
+        assertArchivedCount(1);
+
+        runCommand("isolate counter:1");
+        runCommand(INCREMENT);
+        assertArchivedCount(2);
+    }
+
+    @Test
+    void workerRefusesTheArchiveOfAnotherClusterWhoseFileHasNoId() throws Exception {
+        String command = "archive run --archive " + archivePath + " --cluster ";
+        Child worker = processes.startCommand(command + writeFileWithoutId(cluster.file));
+        waitForArchive();
+        worker.killProcess();
+
+        try (TestCluster other =
+                new TestCluster(directory.resolve("other"), 1, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            String output = processes
+                    .startCommand(command + writeFileWithoutId(other.file))
+                    .awaitExit(1);
+            assertTrue(output.contains("has clusterId=" + cluster.file.clusterId()), output);
+        }
+        startWorker();
+        waitForArchive();
+    }
+
+    private Path writeFileWithoutId(ClusterFile file) throws IOException {
+        Path path = Files.createTempFile(directory, "cluster", ".json");
+        new ClusterFile(file.token(), file.adminToken(), file.caCertificate(), file.nodes()).writeFile(path);
+        return path;
+    }
+
+    private void assertArchivedCount(int expectedCount) throws Exception {
+        waitForArchive();
+        Path backupPath = directory.resolve("backup-" + expectedCount);
+        processes
+                .startCommand("backup --archive " + archivePath + " --directory " + backupPath)
+                .awaitExit(0);
+        String rows =
+                processes.startCommand("export counters --backup " + backupPath).awaitExit(0);
+        assertTrue(rows.contains("\"count\":" + expectedCount), rows);
     }
 
     private Child startWorker() throws IOException {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class SimulatedArchive {
         }
     };
 
-    private static final String CLUSTER_ID = "simulated";
+    private static final UUID CLUSTER_ID = new UUID(0, 1);
 
     final MemoryObjectStore store = new MemoryObjectStore(new TreeMap<>());
     private final SimulatedCluster cluster;
@@ -58,14 +59,14 @@ final class SimulatedArchive {
             ApplicationSource application)
             throws IOException {
         return new ArchiveWorker(
-                Archive.openOrCreateArchive(workerStore, CLUSTER_ID, sliceCount),
+                Archive.openOrCreateArchive(workerStore, CLUSTER_ID, CLUSTER_ID, sliceCount),
                 new ArchiveWorker.Resources(environment, environment, application, cluster.getEvents()::getWallTimeMs),
                 options,
                 random.nextLong());
     }
 
     ArchiveStatus readStatus() throws IOException {
-        return Archive.openOrCreateArchive(store, CLUSTER_ID, sliceCount)
+        return Archive.openOrCreateArchive(store, CLUSTER_ID, CLUSTER_ID, sliceCount)
                 .verifyObjects(false, READER)
                 .readStatus(cluster.getEvents()::getWallTimeMs);
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,13 @@ public final class Archive {
 
     private static final int MAX_DESCRIPTOR_BYTES = 4096;
     private static final String PROBE_NAME = "conditional-write-probe";
+
+    /** Identifies the cluster of an archive whose descriptor has NO_CLUSTER_ID. */
+    private static final String OWNER_NAME = "cluster-id";
+
+    private static final String NO_CLUSTER_ID = "null";
+
+    record Owner(String clusterId) {}
 
     /** Never changes. */
     record Descriptor(String clusterId, int sliceCount) {}
@@ -34,9 +42,15 @@ public final class Archive {
         return new Archive(store, readDescriptor(store));
     }
 
-    /** Throws if store has the archive of another cluster, or of another number of slices. */
-    public static Archive openOrCreateArchive(ObjectStore store, String clusterId, int sliceCount) throws IOException {
-        Descriptor expected = new Descriptor(clusterId, sliceCount);
+    /**
+     * Throws if store has the archive of another cluster, or of another number of slices.
+     *
+     * @param listedId that of the worker's cluster file. The descriptor has it, since a worker of release 0.4.0 compares it.
+     * @param clusterId null only if neither the file nor the nodes tell it
+     */
+    public static Archive openOrCreateArchive(
+            ObjectStore store, @Nullable UUID listedId, @Nullable UUID clusterId, int sliceCount) throws IOException {
+        Descriptor expected = new Descriptor(String.valueOf(listedId), sliceCount);
         boolean exists = store.readObject(DESCRIPTOR_NAME, 0, 1) != null;
         if (ignoresConditionalWrites(store, exists)) {
             throw new IOException(
@@ -49,8 +63,11 @@ public final class Archive {
                     new ArchiveObjects(store, "").encodeBlock(DESCRIPTOR_NAME, Descriptor.class, expected));
         }
         Descriptor stored = readDescriptor(store);
-        if (!stored.equals(expected)) {
-            throw new IOException("the archive " + store.getLocation().uri() + " has clusterId=" + stored.clusterId()
+        String ownerId = stored.clusterId().equals(NO_CLUSTER_ID)
+                ? readOwnerId(store, listedId == null ? clusterId : null)
+                : stored.clusterId();
+        if (!ownerId.equals(String.valueOf(clusterId)) || stored.sliceCount() != sliceCount) {
+            throw new IOException("the archive " + store.getLocation().uri() + " has clusterId=" + ownerId
                     + " and sliceCount=" + stored.sliceCount() + ", not clusterId=" + clusterId + " and sliceCount="
                     + sliceCount + "; use those, or a new archive");
         }
@@ -127,6 +144,20 @@ public final class Archive {
         if (!stored.equals(new Descriptor(objects.clusterId(), sliceCount))) {
             throw objects.createDamageError(DESCRIPTOR_NAME, "it now has " + stored);
         }
+    }
+
+    /** Makes claimedId, if it is not null, the owner of an archive that has none. */
+    private static String readOwnerId(ObjectStore store, @Nullable UUID claimedId) throws IOException {
+        ArchiveObjects objects = new ArchiveObjects(store, NO_CLUSTER_ID);
+        if (store.readObject(OWNER_NAME, 0, 1) == null) {
+            if (claimedId == null) {
+                return NO_CLUSTER_ID;
+            }
+            store.createObject(
+                    OWNER_NAME, objects.encodeBlock(OWNER_NAME, Owner.class, new Owner(claimedId.toString())));
+        }
+        return objects.decodeBlock(OWNER_NAME, Owner.class, objects.readBytes(OWNER_NAME, 0, MAX_DESCRIPTOR_BYTES))
+                .clusterId();
     }
 
     /** A full store refuses the probe, and the worker of an existing archive must still start to prune it. */

@@ -1,23 +1,20 @@
 package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.archive.LogObject.ShardPart;
-import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
-import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
-import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage.Barrier;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
-import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RateLimitedLog;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +55,9 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
+    /** The directory had only shardCount shards after a leader had reached timeMs. */
+    private record ShardCountProof(int shardCount, long timeMs) {}
+
     private final Archive archive;
     private final Resources resources;
     private final ArchiveOptions options;
@@ -72,12 +73,15 @@ public final class ArchiveWorker implements AutoCloseable {
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
     private final StreamWriter writer;
+    private final ApplicationArchiver applications;
     private long sequence;
     private long checkpointSequence;
     private long lastRoundNs;
     private volatile boolean isBusy = true;
     private boolean isPruningDue;
     private volatile StoredLog stored;
+    private volatile boolean hasUnlistedShards;
+    private volatile @Nullable ShardCountProof shardCountProof;
 
     /** Until then, another worker can be active. */
     private volatile boolean hasWritten;
@@ -102,6 +106,7 @@ public final class ArchiveWorker implements AutoCloseable {
         StreamCatalog storedCatalog = head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog();
         catalog = new CatalogEditor(storedCatalog);
         backfills = new Backfills(catalog);
+        applications = new ApplicationArchiver(stream, catalog, damage, writer, resources);
         if (head != null) {
             resumeChains(head);
         }
@@ -116,9 +121,10 @@ public final class ArchiveWorker implements AutoCloseable {
                 shardId += options.slice().count()) {
             planShard(shardId);
         }
+        planLostShards();
         boolean isBehind = fetchEntries();
         bases.listRequests().forEach(this::acceptBase);
-        archiveApplication();
+        applications.archiveApplication(listAllTails(), sequence);
         writeObject();
         return isBehind;
     }
@@ -130,8 +136,12 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Learns of new shards and moved replicas. */
     public void refreshDirectory() throws IOException {
+        Long barrierTimeMs = hasUnlistedShards ? findBarrierTimeMs() : null;
         logClient.refreshState();
         baseClient.setState(logClient.getState());
+        shardCountProof = barrierTimeMs == null
+                ? null
+                : new ShardCountProof(logClient.getDirectory().getShardCount(), barrierTimeMs);
     }
 
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
@@ -199,20 +209,90 @@ public final class ArchiveWorker implements AutoCloseable {
         ChainTail tail = tailsByShardId.get(shardId);
         if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
             catalog.recordAbandonment(shardId, resources.wallTimeMs().getAsLong());
-            bases.endRequest(shardId);
-            listAllTails().stream()
-                    .filter(other -> other.getShardId() == shardId)
-                    .forEach(other -> other.endChain("the shard was abandoned"));
+            endChains(shardId, "the shard was abandoned");
         } else if (tail == null && catalog.isNewShard(shardId)) {
-            Base emptyBase =
-                    new Base(null, 0, Long.MIN_VALUE, resources.wallTimeMs().getAsLong(), sequence, 0);
-            startChain(
-                    new Chain(shardId, sequence, List.of(), Long.MAX_VALUE, List.of(emptyBase), List.of(), null),
-                    new BatchFormat().takeBatch());
+            startEmptyChain(shardId, Long.MIN_VALUE);
         } else if (tail == null || needsRenewal(tail)) {
             bases.requestBase(new BaseCopier.Request(
                     shardId, sequence, checkpointSequence, tail == null ? 0 : tail.getLogBytes()));
         }
+    }
+
+    /**
+     * A cluster that returns to copies of its disks loses the shards that it has created since. Each continues as an empty
+     * shard, and not as an abandoned one, because the cluster will use its ID again.
+     */
+    private void planLostShards() {
+        int shardCount = logClient.getDirectory().getShardCount();
+        List<Integer> shardIds = catalog.listNeededShardIds().stream()
+                .filter(shardId -> shardId >= shardCount
+                        && shardId % options.slice().count() == options.slice().index())
+                .toList();
+        hasUnlistedShards = !shardIds.isEmpty();
+        ShardCountProof proof = shardCountProof;
+        for (int shardId : shardIds) {
+            if (proof == null || shardId < proof.shardCount()) {
+                continue;
+            }
+            ChainTail tail = tailsByShardId.get(shardId);
+            if (tail == null || tail.getIndex() > 0) {
+                endChains(shardId, "the cluster no longer has the shard");
+            }
+            if (tail == null) {
+                startEmptyChain(shardId, proof.timeMs());
+            } else if (tail.getIndex() == 0) {
+                tail.applyBarrierTime(proof.timeMs());
+                if (needsRenewal(tail)) {
+                    addBase(shardId, createEmptyBase(proof.timeMs(), Math.max(checkpointSequence, tail.getChainId())));
+                }
+            }
+        }
+    }
+
+    /** Returns null if the owner of the first range has no leader. */
+    private @Nullable Long findBarrierTimeMs() {
+        try {
+            int shardId = logClient
+                    .getDirectory()
+                    .getRangeMap()
+                    .getRanges()
+                    .getFirst()
+                    .shardId();
+            return logClient
+                    .askReplicasInTurn(shardId, new GetBarrier(), Barrier.class)
+                    .timeMs();
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    private void endChains(int shardId, String reason) {
+        bases.endRequest(shardId);
+        listAllTails().stream().filter(tail -> tail.getShardId() == shardId).forEach(tail -> tail.endChain(reason));
+    }
+
+    private void startEmptyChain(int shardId, long timeMs) {
+        startChain(
+                new Chain(
+                        shardId,
+                        sequence,
+                        List.of(),
+                        Long.MAX_VALUE,
+                        List.of(createEmptyBase(timeMs, sequence)),
+                        List.of(),
+                        null),
+                new BatchFormat().takeBatch());
+    }
+
+    private Base createEmptyBase(long timeMs, long logSequence) {
+        return new Base(null, 0, timeMs, resources.wallTimeMs().getAsLong(), logSequence, 0);
+    }
+
+    private void addBase(int shardId, Base base) {
+        catalog.updateOpenChain(
+                shardId,
+                chain -> chain.withBases(
+                        Stream.concat(chain.bases().stream(), Stream.of(base)).toList()));
     }
 
     private boolean needsRenewal(ChainTail tail) {
@@ -231,17 +311,12 @@ public final class ArchiveWorker implements AutoCloseable {
         return damage.findFirstSequence(checkpointSequence) != Long.MAX_VALUE;
     }
 
-    private boolean isApplicationDamaged() {
-        ArchivedApplication application = catalog.findLastApplication();
-        return application != null && damage.affectsApplication(application);
-    }
-
     /** Returns 0 unless the shard's latest archived time is known to be restorable. */
     private long getRestorableTimeMs(int shardId) {
         ChainTail tail = tailsByShardId.get(shardId);
         boolean isRestorable = tail != null
                 && scrubber.hasCheckedLatest()
-                && !isApplicationDamaged()
+                && !applications.isDamaged()
                 && !damage.affectsFilesOrLog(
                         catalog.getOpenChain(shardId).bases().getLast());
         return isRestorable ? Objects.requireNonNull(tail).getArchivedTimeMs() : 0;
@@ -257,6 +332,7 @@ public final class ArchiveWorker implements AutoCloseable {
                 .toList();
         List<ChainTail> dueTails = Stream.concat(
                         tails.stream(), backfills.listDueTails(environment.getMonotonicNs()).stream())
+                .filter(tail -> !logClient.getReplicaNodeIds(tail.getShardId()).isEmpty())
                 .toList();
         environment.runTasks(dueTails, tail -> {
             try {
@@ -304,10 +380,7 @@ public final class ArchiveWorker implements AutoCloseable {
             long logSequence = Math.max(request.checkpointSequence(), tail.getChainId());
             Base base =
                     new Base(result.files(), result.index(), result.timeMs(), nowMs, logSequence, tail.getLogBytes());
-            catalog.updateOpenChain(
-                    shardId,
-                    chain -> chain.withBases(Stream.concat(chain.bases().stream(), Stream.of(base))
-                            .toList()));
+            addBase(shardId, base);
         }
     }
 
@@ -325,52 +398,6 @@ public final class ArchiveWorker implements AutoCloseable {
                 start.shardId(),
                 options.backup().chunkBytes());
         return new ChainTail(start, systemRows, catalog, fetcher, resources.wallTimeMs());
-    }
-
-    /**
-     * Precedes the object with the first entry of a version, since a cluster keeps only its current jar. A chain that starts
-     * from a base can follow the loss of a deploy, after which a known version can have another jar.
-     */
-    private void archiveApplication() throws IOException {
-        List<ChainTail> copiedTails = tailsByShardId.values().stream()
-                .filter(tail -> tail.getChainId() == sequence && tail.getIndex() > 0)
-                .toList();
-        long version = listAllTails().stream()
-                .filter(tail -> tail.hasUnwrittenEntries() || copiedTails.contains(tail))
-                .mapToLong(ChainTail::getCatalogVersion)
-                .max()
-                .orElse(0);
-        if (copiedTails.isEmpty() && !isApplicationDamaged() && catalog.hasApplication(version)) {
-            return;
-        }
-        long timeMs = copiedTails.stream()
-                .mapToLong(ChainTail::getThroughMs)
-                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
-        writer.retryWrite("the application", () -> {
-            ApplicationSource.ApplicationFiles application =
-                    resources.application().fetchApplication();
-            if (application.version() < version) {
-                throw new IOException(
-                        "the directory has version=" + application.version() + ", and a shard version=" + version);
-            }
-            catalog.addApplication(application.version(), writeApplicationFiles(application), timeMs);
-            return application;
-        });
-        copiedTails.forEach(tail -> catalog.recordBaseVersion(tail.getCatalogVersion()));
-    }
-
-    private List<ArchivedFile> writeApplicationFiles(ApplicationSource.ApplicationFiles application)
-            throws IOException {
-        List<ArchivedFile> files = new ArrayList<>();
-        for (Map.Entry<String, Attachment> attachment :
-                application.attachmentsByName().entrySet()) {
-            byte[] content = attachment.getValue().readContent();
-            String objectName = "applications/" + Blob.computeDigest(content);
-            stream.objects().replaceContent(objectName, content);
-            damage.forgetDamage(objectName);
-            files.add(new ArchivedFile(attachment.getKey(), objectName));
-        }
-        return files;
     }
 
     private void writeObject() throws IOException {

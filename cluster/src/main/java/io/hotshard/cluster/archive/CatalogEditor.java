@@ -71,6 +71,16 @@ final class CatalogEditor {
         abandonedMsByShardId.putIfAbsent((long) shardId, timeMs);
     }
 
+    /** Returns the shards that have a chain or a use, and were not abandoned. */
+    List<Integer> listNeededShardIds() {
+        return Stream.concat(
+                        chains.stream().map(Chain::shardId),
+                        firstUseMsByShardId.keySet().stream().map(Long::intValue))
+                .filter(shardId -> !abandonedMsByShardId.containsKey((long) shardId))
+                .distinct()
+                .toList();
+    }
+
     /** Returns whether shardId was created after the slice's first object, and has had no chain. */
     boolean isNewShard(int shardId) {
         return shardId >= initialShardCount && chains.stream().noneMatch(chain -> chain.shardId() == shardId);

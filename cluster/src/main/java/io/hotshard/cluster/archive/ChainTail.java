@@ -275,7 +275,8 @@ final class ChainTail implements AutoCloseable {
         throughMs = next.timeMs();
     }
 
-    private void applyBarrierTime(long timeMs) {
+    /** Reports that the chain has all that the shard had acknowledged at timeMs. */
+    void applyBarrierTime(long timeMs) {
         if (isFarBehind(timeMs)) {
             recordReversal(timeMs);
         }

@@ -21,8 +21,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects and administers a cluster through its nodes' HTTP ports. Methods block. Thread-safe. */
@@ -119,6 +121,14 @@ public final class AdminClient {
                 .flatMap(report -> report.shards().stream())
                 .map(shard -> shard.engine().lineage())
                 .reduce(SchemaLineage.EMPTY, SchemaLineage::mergeWith);
+    }
+
+    /** Returns the ID that the nodes report, or null if their release reports none. */
+    public @Nullable UUID fetchClusterId() throws IOException {
+        return surveyor.surveyResponsiveNodes().reports().values().stream()
+                .flatMap(report -> Stream.ofNullable(report.clusterId()))
+                .findFirst()
+                .orElse(null);
     }
 
     public @Nullable SettingRecord findSetting(String name) throws IOException {

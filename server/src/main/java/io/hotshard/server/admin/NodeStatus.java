@@ -6,6 +6,7 @@ import io.hotshard.protocol.ClusterVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param release null from a release that does not report it, as are clusterVersions and settings
  * @param settings the values that node.json or the cluster gives, by key
  * @param cachedDirectoryVersion that of the state on the node's disk, or null from a release that does not report it
+ * @param clusterId null from a release that does not report it
  */
 public record NodeStatus(
         int nodeId,
@@ -41,7 +43,8 @@ public record NodeStatus(
         @Nullable String release,
         @Nullable ClusterVersions clusterVersions,
         @Nullable Map<String, Long> settings,
-        @Nullable Long cachedDirectoryVersion) {
+        @Nullable Long cachedDirectoryVersion,
+        @Nullable UUID clusterId) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

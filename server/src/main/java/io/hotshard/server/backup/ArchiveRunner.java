@@ -17,6 +17,7 @@ import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,9 +62,12 @@ public final class ArchiveRunner {
                 () -> ApplicationArchive.fetchFiles(nodes.getClusterFile()),
                 System::currentTimeMillis);
         // A wrong cluster file must not claim the archive.
-        resources.baseEnvironment().fetchState();
+        UUID reportedId = admin.fetchClusterId();
         this.archive = Archive.openOrCreateArchive(
-                store, String.valueOf(cluster.clusterId()), options.slice().count());
+                store,
+                cluster.clusterId(),
+                cluster.clusterId() != null ? cluster.clusterId() : reportedId,
+                options.slice().count());
     }
 
     /** Runs until the thread is interrupted. Throws if it cannot resume the archive at its start, or fails for the options' timeout. */

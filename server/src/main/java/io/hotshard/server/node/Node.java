@@ -363,7 +363,8 @@ public final class Node implements AutoCloseable {
                 ReleaseName.CURRENT,
                 peers.getProcess().getVersions(),
                 platform.getConfig().settings(),
-                runtime.getCachedVersion());
+                runtime.getCachedVersion(),
+                config.cluster().id());
     }
 
     /** Only a leader has followers. */
