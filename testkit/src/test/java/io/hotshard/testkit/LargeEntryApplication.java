@@ -27,7 +27,7 @@ public final class LargeEntryApplication implements Application {
     /** Writes partCount messages for each recipient. Their keys follow from the ID of the first call with draftNumber. */
     public record Mail(long senderId, long draftNumber, List<Long> recipientIds, int partCount, int bodyBytes) {}
 
-    public record Id(long transactionId) {}
+    public record Receipt(long transactionId) {}
 
     static final PartitionKind USER = PartitionKind.define("user");
     static final PartitionKind OWNER = PartitionKind.define("owner");
@@ -37,15 +37,16 @@ public final class LargeEntryApplication implements Application {
     static final Table<Message> MESSAGES = Table.defineLendable(2, "messages", USER, Message.class);
     static final Table<Draft> DRAFTS = Table.define(3, "drafts", USER, Draft.class);
 
-    static final TransactionFunction<Range, Id> PUT_DOCUMENTS = TransactionFunction.define(
-                    "putDocuments", Range.class, Id.class)
+    static final TransactionFunction<Range, Receipt> PUT_DOCUMENTS = TransactionFunction.define(
+                    "putDocuments", Range.class, Receipt.class)
             .homeInKey(OWNER, _ -> OWNER_ID)
             .writes(LargeEntryApplication::putDocuments);
-    static final TransactionFunction<Range, Id> DELETE_DOCUMENTS = TransactionFunction.define(
-                    "deleteDocuments", Range.class, Id.class)
+    static final TransactionFunction<Range, Receipt> DELETE_DOCUMENTS = TransactionFunction.define(
+                    "deleteDocuments", Range.class, Receipt.class)
             .homeInKey(OWNER, _ -> OWNER_ID)
             .writes(LargeEntryApplication::deleteDocuments);
-    static final TransactionFunction<Mail, Id> SAVE_MAIL = TransactionFunction.define("saveMail", Mail.class, Id.class)
+    static final TransactionFunction<Mail, Receipt> SAVE_MAIL = TransactionFunction.define(
+                    "saveMail", Mail.class, Receipt.class)
             .homeIn(USER, Mail::senderId)
             .writes(LargeEntryApplication::saveMail);
 
@@ -59,23 +60,23 @@ public final class LargeEntryApplication implements Application {
         return (1_000 + number) + "x".repeat(Limits.MAX_KEY_BYTES - 4);
     }
 
-    private static Result<Id> putDocuments(TransactionContext context, Range range) {
+    private static Result<Receipt> putDocuments(TransactionContext context, Range range) {
         for (int index = range.firstIndex(); index < range.firstIndex() + range.rowCount(); index++) {
             context.put(
                     DOCUMENTS,
                     new Document(OWNER_ID, createKey(index / NAMES_PER_PATH), createKey(index % NAMES_PER_PATH)));
         }
-        return Result.ok(new Id(context.getTransactionId()));
+        return Result.ok(new Receipt(context.getTransactionId()));
     }
 
-    private static Result<Id> deleteDocuments(TransactionContext context, Range range) {
+    private static Result<Receipt> deleteDocuments(TransactionContext context, Range range) {
         for (int index = range.firstIndex(); index < range.firstIndex() + range.rowCount(); index++) {
             context.delete(DOCUMENTS, OWNER_ID, createKey(index / NAMES_PER_PATH), createKey(index % NAMES_PER_PATH));
         }
-        return Result.ok(new Id(context.getTransactionId()));
+        return Result.ok(new Receipt(context.getTransactionId()));
     }
 
-    private static Result<Id> saveMail(TransactionContext context, Mail mail) {
+    private static Result<Receipt> saveMail(TransactionContext context, Mail mail) {
         Draft draft = context.get(DRAFTS, mail.senderId(), mail.draftNumber());
         long firstId = draft == null ? context.getTransactionId() : draft.transactionId();
         context.put(DRAFTS, new Draft(mail.senderId(), mail.draftNumber(), firstId));
@@ -85,7 +86,7 @@ public final class LargeEntryApplication implements Application {
                 context.put(MESSAGES, new Message(recipientId, getMessageId(firstId, partIndex), body));
             }
         }
-        return Result.ok(new Id(context.getTransactionId()));
+        return Result.ok(new Receipt(context.getTransactionId()));
     }
 
     @Override

@@ -14,9 +14,9 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.testkit.LargeEntryApplication.Id;
 import io.hotshard.testkit.LargeEntryApplication.Mail;
 import io.hotshard.testkit.LargeEntryApplication.Range;
+import io.hotshard.testkit.LargeEntryApplication.Receipt;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,16 +76,16 @@ final class LargeEntryCluster implements AutoCloseable {
 
     /** The rows must exist. */
     void submitDeletion(Range range) {
-        Supplier<Id> result = submitRequest(DELETE_DOCUMENTS, range);
+        Supplier<Receipt> result = submitRequest(DELETE_DOCUMENTS, range);
         pendingCalls.add(() -> {
-            result.get();
+            var _ = result.get();
             documentCount -= range.rowCount();
         });
     }
 
     /** The mails of one draftNumber must have the same rows. */
     void submitMail(Mail mail) {
-        Supplier<Id> result = submitRequest(SAVE_MAIL, mail);
+        Supplier<Receipt> result = submitRequest(SAVE_MAIL, mail);
         pendingCalls.add(() -> mailsByTransactionId.put(result.get().transactionId(), mail));
     }
 
@@ -131,12 +131,12 @@ final class LargeEntryCluster implements AutoCloseable {
         return bodyBytesByKey;
     }
 
-    private <A extends Record> Supplier<Id> submitRequest(TransactionFunction<A, Id> function, A arguments) {
+    private <A extends Record> Supplier<Receipt> submitRequest(TransactionFunction<A, Receipt> function, A arguments) {
         Requests requests = cluster.getRequests();
         RequestId requestId = requests.createRequestId(function);
-        Supplier<CallOutcome<Id>> firstAttempt = requests.submitCall(function, arguments, requestId);
+        Supplier<CallOutcome<Receipt>> firstAttempt = requests.submitCall(function, arguments, requestId);
         return () -> {
-            CallOutcome<Id> outcome = firstAttempt.get();
+            CallOutcome<Receipt> outcome = firstAttempt.get();
             for (int attemptCount = 1; outcome.error() != null; attemptCount++) {
                 assertTrue(
                         outcome.error().getErrorCode().isRetryable() && attemptCount < MAX_ATTEMPT_COUNT,

@@ -114,7 +114,7 @@ class OversizedEntryUpgradeTest {
     /** A second interval would mean that the worker has skipped the log, and taken a new base. */
     private static boolean isContinuouslyArchived(String archiveOption, long timeMs) throws IOException {
         JsonNode intervals = ReleasedCluster.MAPPER
-                .readTree(runCommand(0, ("archive status --json" + archiveOption).split(" ")))
+                .readTree(runCommand(0, ("archive status --json" + archiveOption).split(" ", -1)))
                 .required("restorableIntervals");
         assertEquals(1, intervals.size(), intervals.toString());
         return intervals.required(0).required("endMs").asLong() > timeMs;
