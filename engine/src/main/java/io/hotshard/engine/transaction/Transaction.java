@@ -305,8 +305,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         }
         RowKey startKey = new RowKey(partitionHash, table.getId(), firstKey, secondKey);
         FunctionMonitor monitor = getCall().catalog.getMonitor();
-        List<R> found = TableScan.readRows(
-                rows,
+        TableScan<R> scan = new TableScan<>(
                 accessSet.listWritesFrom(startKey, monitor),
                 startKey,
                 Math.min(limit, Limits.MAX_SCANNED_ROWS + 1),
@@ -324,23 +323,18 @@ public final class Transaction extends AbstractTransactionContext implements Sys
                             : decodeRow(
                                     table, partitionId, rowFirstKey, rowSecondKey, valueReader.wrap(value, 0, length));
                 });
+        List<R> found;
+        try {
+            found = scan.readRows(rows);
+        } finally {
+            // The stored value of a lent row is outdated, so a failure to decode it must not end the call.
+            if (table.isLendable()) {
+                lendableAccesses.accessRange(table, partitionId, startKey, scan.getLastKey());
+            }
+        }
         scannedRowCount += found.size();
         if (scannedRowCount > Limits.MAX_SCANNED_ROWS) {
             throw AccessSet.createLimitError("the function scans more than " + Limits.MAX_SCANNED_ROWS + " rows");
-        }
-        if (table.isLendable()) {
-            RowCodec<R> codec = table.getRowCodec();
-            lendableAccesses.accessRange(
-                    table,
-                    partitionId,
-                    startKey,
-                    found.size() == limit
-                            ? createKey(
-                                    table,
-                                    partitionId,
-                                    codec.getFirstKey(found.getLast()),
-                                    codec.getSecondKey(found.getLast()))
-                            : startKey.getTableEnd());
         }
         return Collections.unmodifiableList(found);
     }
