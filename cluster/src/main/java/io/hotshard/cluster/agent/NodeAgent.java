@@ -262,10 +262,9 @@ public final class NodeAgent {
             replica.setWitnesses(witnesses);
         }
         // A finished change is repeated too, since a restored shard can have lost it.
-        if (shard.replicas().version() > 0 && !shard.getDataNodeIds().isEmpty()) {
-            replica.changeMembership(
-                    shard.replicas().version(),
-                    new Members(shard.replicas().listVoterNodeIds(), shard.getDataNodeIds()));
+        Members members = shard.replicas().version() > 0 ? shard.replicas().findMembers() : null;
+        if (members != null) {
+            replica.changeMembership(shard.replicas().version(), members);
         }
         replica.orderMove(shard.outgoingMove());
     }

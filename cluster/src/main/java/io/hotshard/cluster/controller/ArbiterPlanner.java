@@ -98,7 +98,9 @@ final class ArbiterPlanner {
             if (measureUnreachableMs(view, leader, nodeId) >= view.getOptions().arbiterDelayMs()
                     && changesOnlyArbiters(shard.replicas())
                     && !nodeIds.contains(nodeId)
-                    && nodeIds.size() < (shard.getDataNodeIds().size() - 1) / 2) {
+                    && nodeIds.size()
+                            < ReplicaSet.getMaxDemotedCount(
+                                    shard.getDataNodeIds().size())) {
                 nodeIds.add(nodeId);
             }
         }

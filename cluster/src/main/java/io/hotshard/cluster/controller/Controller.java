@@ -240,7 +240,7 @@ public final class Controller {
         long restartId = host.getDirectoryRestartId();
         view.setPossiblyRestored(restartId != storedRestartId && !tryFinishRestart(plan));
         List<PendingCommand> acceptedCommands = applyCommands(plan);
-        policies.forEach(policy -> policy.planChanges(view, plan));
+        policies.forEach(policy -> applyPolicy(policy, plan));
         boolean changed = plan.getState().getVersion() > state.getVersion();
         // Even a command that changes nothing is stored, which proves that the state it was checked against is current.
         if (changed || !acceptedCommands.isEmpty()) {
@@ -251,6 +251,17 @@ public final class Controller {
                     view.isRecovering() ? storedRecoveryEpoch : recoveryEpoch,
                     view.isPossiblyRestored() ? storedRestartId : restartId);
             storeChange(change, plan.getState(), acceptedCommands, nowMs);
+        }
+    }
+
+    /** A defect of one policy must neither reach the directory nor stop the other policies. */
+    private void applyPolicy(Policy policy, Plan plan) {
+        try {
+            plan.applyValidated(() -> policy.planChanges(view, plan));
+        } catch (IllegalArgumentException e) {
+            assert false : e;
+            LOGGER.error(
+                    "Discarding the changes of policy={}: {}", policy.getClass().getSimpleName(), e.getMessage());
         }
     }
 
@@ -321,7 +332,7 @@ public final class Controller {
         }
         List<PendingCommand> acceptedCommands = List.of(next);
         try {
-            Commands.applyCommand(next.command(), view, plan);
+            plan.applyValidated(() -> Commands.applyCommand(next.command(), view, plan));
         } catch (IllegalArgumentException e) {
             if (e instanceof InsufficientNodesException && canAwaitReports(next, plan)) {
                 return List.of();

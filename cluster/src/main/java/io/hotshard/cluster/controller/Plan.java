@@ -1,6 +1,8 @@
 package io.hotshard.cluster.controller;
 
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -11,6 +13,7 @@ import io.hotshard.protocol.ShardRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The next version of the cluster state, while it is being decided. */
 public final class Plan {
@@ -57,6 +60,37 @@ public final class Plan {
         }
         if (current == null || !Arrays.equals(current.value(), value)) {
             putSetting(new SettingRecord(name, current == null ? 1 : current.version() + 1, value, false));
+        }
+    }
+
+    /**
+     * Runs step, and applies to its changes the checks of the controllers, nodes and replicas that will read them.
+     *
+     * @throws IllegalArgumentException if step throws it, or if a check fails; the plan then has none of those changes
+     */
+    void applyValidated(Runnable step) {
+        ClusterState previousState = state;
+        try {
+            step.run();
+            if (!state.equals(previousState)) {
+                state.validateRecords();
+                DirectoryShard.validateSnapshotSize(state);
+                state.getShards().forEach(shard -> validateMembers(shard, previousState.findShard(shard.shardId())));
+            }
+        } catch (IllegalArgumentException e) {
+            state = previousState;
+            throw e;
+        } catch (MalformedDataException e) {
+            state = previousState;
+            throw new IllegalArgumentException("the nodes would reject the resulting state: " + e.getMessage(), e);
+        }
+    }
+
+    /** An invalid set that is stored already must not block other changes. {@link ProgressPolicy} replaces it. */
+    private static void validateMembers(ShardRecord shard, @Nullable ShardRecord previous) {
+        if ((previous == null || !previous.replicas().equals(shard.replicas()))
+                && !shard.replicas().hasValidMembers()) {
+            throw new IllegalArgumentException("shardId=" + shard.shardId() + " would reject " + shard.replicas());
         }
     }
 

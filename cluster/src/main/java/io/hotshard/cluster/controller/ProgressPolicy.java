@@ -44,13 +44,27 @@ final class ProgressPolicy implements Policy {
         LeaderReport leader = view.findLeader(shard.shardId());
         long initialMs = initialTimes.observeCondition(
                 shard.shardId(), replicas.phase() == ReplicaSet.Phase.INITIAL, view.getTimeMs());
-        if (!replicas.isStable() && leader != null && leader.membershipVersion() >= replicas.version()) {
+        if (!replicas.hasValidMembers()) {
+            // No replica has acted on this set, so the same change starts again with fewer arbiters.
+            plan.putShard(shard.withReplicas(replicas.startChange(replicas.dataNodeIds())));
+        } else if (!replicas.isStable() && leader != null && leader.membershipVersion() >= replicas.version()) {
             plan.putShard(shard.withReplicas(replicas.finishChange()));
-        } else if (initialMs >= view.getOptions().repairDelayMs()
-                || (initialMs >= 0 && shard.isIsolatedAutomatically() && hasLostNode(view, shard))) {
+        } else if (initialMs >= 0 && isKnownToBeEmpty(view, plan.getState(), shard)) {
+            replaceIfBlocked(view, plan, shard, initialMs);
+        }
+    }
+
+    /** A directory that has lost versions can show the phase INITIAL for a shard that has since received data. */
+    private static boolean isKnownToBeEmpty(ClusterView view, ClusterState state, ShardRecord shard) {
+        return !(view.isRecovering() || view.isPossiblyRestored())
+                || SpareShardPolicy.isUnusedByOtherShards(view, state, shard.shardId());
+    }
+
+    private static void replaceIfBlocked(ClusterView view, Plan plan, ShardRecord shard, long initialMs) {
+        if (initialMs >= view.getOptions().repairDelayMs()
+                || (shard.isIsolatedAutomatically() && hasLostNode(view, shard))) {
             abandonShard(plan, shard);
-        } else if (initialMs >= 0
-                && shard.isIsolatedByOperator()
+        } else if (shard.isIsolatedByOperator()
                 && hasLostNode(view, shard)
                 && restartIsolation(view, new Plan(plan.getState()), shard)) {
             restartIsolation(view, plan, shard);

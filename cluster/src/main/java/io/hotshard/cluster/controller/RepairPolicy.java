@@ -61,10 +61,12 @@ final class RepairPolicy implements Policy {
             boolean avoidsSales = phase == ReplicaSet.Phase.STABLE && shard.isIsolatedAutomatically();
             long changeMs =
                     changeTimes.observeCondition(shard.shardId(), phase == ReplicaSet.Phase.CHANGING, view.getTimeMs());
+            // The directory may be unable to shrink by any other replica than a demoted one.
             Optional<Integer> unsuitableNodeId = shard.getDataNodeIds().stream()
                     .filter(nodeId -> !plan.getState().getNode(nodeId).isActive()
                             || (avoidsSales && saleNodeIds.contains(nodeId)))
-                    .findFirst();
+                    .min(Comparator.comparing(nodeId -> !shard.isDirectory()
+                            || !shard.replicas().demotedNodeIds().contains(nodeId)));
             if (phase != ReplicaSet.Phase.INITIAL && unsuitableNodeId.isPresent()) {
                 replaceReplica(view, plan, shard, unsuitableNodeId.get(), _ -> true);
             } else if (changeMs >= view.getOptions().repairDelayMs()) {
@@ -222,7 +224,11 @@ final class RepairPolicy implements Policy {
         newNodeId.ifPresent(selectsLeader ? dataNodeIds::addFirst : dataNodeIds::addLast);
         boolean directoryShrinks = shard.isDirectory()
                 && !plan.getState().getNode(oldNodeId).isActive()
-                && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
+                && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()))
+                && shard.replicas().demotedNodeIds().stream()
+                                .filter(dataNodeIds::contains)
+                                .count()
+                        <= ReplicaSet.getMaxDemotedCount(dataNodeIds.size());
         if (newNodeId.isEmpty() && !directoryShrinks) {
             return false;
         }

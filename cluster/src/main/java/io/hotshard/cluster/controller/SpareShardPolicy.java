@@ -18,8 +18,9 @@ final class SpareShardPolicy implements Policy {
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         for (ShardRecord shard : plan.getState().getDataShards()) {
-            boolean canAbandon =
-                    blocksRemoval(view, plan.getState(), shard) && isUnused(view, plan.getState(), shard.shardId());
+            boolean canAbandon = blocksRemoval(view, plan.getState(), shard)
+                    && !view.isRecovering()
+                    && isUnusedByOtherShards(view, plan.getState(), shard.shardId());
             if (unusedTimes.observeCondition(shard.shardId(), canAbandon, view.getTimeMs())
                     >= view.getOptions().repairDelayMs()) {
                 plan.putShard(shard.withReplicas(
@@ -36,8 +37,8 @@ final class SpareShardPolicy implements Policy {
     }
 
     /** Returns whether other leaders own all hashes, and none has a loan or a move with spareShardId. */
-    private static boolean isUnused(ClusterView view, ClusterState state, int spareShardId) {
-        if (view.isRecovering() || !view.isVersionKnown(state.getShardVersion(spareShardId))) {
+    static boolean isUnusedByOtherShards(ClusterView view, ClusterState state, int spareShardId) {
+        if (!view.isVersionKnown(state.getShardVersion(spareShardId))) {
             return false;
         }
         RangeMap ownedRanges = RangeMap.UNASSIGNED;

@@ -10,6 +10,8 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
 import io.hotshard.cluster.directory.legacy.Format1State;
 import java.util.List;
 import java.util.Objects;
@@ -78,6 +80,19 @@ public final class DirectoryShard implements Application {
     @Override
     public List<TransactionFunction<?, ?>> getFunctions() {
         return List.of(READ_SNAPSHOT, STORE_CHANGE);
+    }
+
+    /** Throws IllegalArgumentException if the result of READ_SNAPSHOT could be too large once state is stored. */
+    public static void validateSnapshotSize(ClusterState state) {
+        long maxValue = Long.MAX_VALUE;
+        Snapshot snapshot =
+                new Snapshot(state.selectChanges(ClusterState.INITIAL_VERSION), maxValue, maxValue, maxValue);
+        ByteWriter writer = new ByteWriter();
+        Codecs.getCodec(Snapshot.class).encode(snapshot, writer);
+        if (writer.getLength() > Limits.MAX_RESULT_BYTES) {
+            throw new IllegalArgumentException("the directory would have snapshotBytes=" + writer.getLength()
+                    + ", above the limit of " + Limits.MAX_RESULT_BYTES);
+        }
     }
 
     private static Result<Snapshot> readSnapshot(TransactionContext context) {

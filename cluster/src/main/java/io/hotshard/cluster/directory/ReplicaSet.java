@@ -1,9 +1,11 @@
 package io.hotshard.cluster.directory;
 
+import io.hotshard.replication.Members;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a shard's replicas should be.
@@ -75,10 +77,37 @@ public record ReplicaSet(
         return concatenateLists(getNodeIds(), listArbiterHostIds());
     }
 
-    /** Keeps an arbiter for each demoted node among newDataNodeIds, which must exclude the hosts of arbiters. */
+    /**
+     * Returns the members that the shard's leader is ordered to reach. It is null if the shard was abandoned, or if replication
+     * rejects this set, which only release 0.4.0 can have stored.
+     */
+    public @Nullable Members findMembers() {
+        try {
+            return new Members(listVoterNodeIds(), dataNodeIds);
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    /** Returns whether the shard is abandoned, or replication accepts its members. */
+    public boolean hasValidMembers() {
+        return dataNodeIds.isEmpty() || findMembers() != null;
+    }
+
+    /** Returns how many of dataReplicaCount replicas can be demoted, so that a majority of them still votes. */
+    public static int getMaxDemotedCount(int dataReplicaCount) {
+        return (dataReplicaCount - 1) / 2;
+    }
+
+    /**
+     * Keeps an arbiter for each demoted node among newDataNodeIds, up to {@link #getMaxDemotedCount}. newDataNodeIds must
+     * exclude the hosts of arbiters.
+     */
     public ReplicaSet startChange(List<Integer> newDataNodeIds) {
-        List<Integer> keptNodeIds =
-                demotedNodeIds.stream().filter(newDataNodeIds::contains).toList();
+        List<Integer> keptNodeIds = demotedNodeIds.stream()
+                .filter(newDataNodeIds::contains)
+                .limit(getMaxDemotedCount(newDataNodeIds.size()))
+                .toList();
         return startChange(newDataNodeIds, keptNodeIds, arbiterNodeIds.subList(0, keptNodeIds.size()));
     }
 

@@ -85,7 +85,7 @@ final class PolicyModel {
 
     void applyCommand(Command command) {
         Plan plan = new Plan(state);
-        Commands.applyCommand(command, view, plan);
+        plan.applyValidated(() -> Commands.applyCommand(command, view, plan));
         state = plan.getState();
     }
 
@@ -112,7 +112,7 @@ final class PolicyModel {
             view.updateView(
                     state, summary, liveNodeIds.stream().map(this::createReport).toList(), nowMs);
             Plan plan = new Plan(state);
-            policies.forEach(policy -> policy.planChanges(view, plan));
+            policies.forEach(policy -> plan.applyValidated(() -> policy.planChanges(view, plan)));
             state = plan.getState();
         }
     }
