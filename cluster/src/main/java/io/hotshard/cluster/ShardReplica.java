@@ -19,6 +19,7 @@ import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.engine.key.RowKey;
+import io.hotshard.engine.move.StoredOwnership;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
@@ -35,6 +36,7 @@ import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.storage.checkpoint.CheckpointedShardStore;
 import io.hotshard.storage.checkpoint.MissingManifest;
 import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
@@ -206,7 +208,8 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment)
             throws IOException {
-        return openFiles(nodeId, shardId, directory, catalog, options, environment, null);
+        Disk disk = new RemovedFilesDisk(environment.disk());
+        return openFiles(nodeId, shardId, directory, catalog, options, environment.withDisk(disk), null);
     }
 
     /** Does the same for an arbiter. See {@link Members}. */
@@ -321,6 +324,7 @@ public final class ShardReplica implements AutoCloseable {
      * the network. Returns the monotonic time by which to call it again, which is in the past if work remains.
      */
     public long poll() {
+        replica.setClusterVersion(context.clusterVersion().getAsInt());
         if (arbiterFiles != null) {
             arbiterFiles.saveCheckpointIfDue(replica, log);
             return engine.poll();
@@ -359,9 +363,11 @@ public final class ShardReplica implements AutoCloseable {
         engine.orderMove(range);
     }
 
-    /** See {@link Replica#checkRemoval}. */
+    /** See {@link Replica#checkRemoval}. A directory that has lost versions can have abandoned a shard with data. */
     public boolean checkRemoval(List<Integer> voterNodeIds) {
-        return replica.checkRemoval(voterNodeIds);
+        boolean canBeLastCopy = voterNodeIds.isEmpty()
+                && StoredOwnership.ownsAnyRange(store.getRows(), context.shardId(), context.initialDirectory());
+        return !canBeLastCopy && replica.checkRemoval(voterNodeIds);
     }
 
     /** See {@link Replica#confirmRemoval}. */
@@ -483,6 +489,11 @@ public final class ShardReplica implements AutoCloseable {
 
     public long getCommitIndex() {
         return replica.getCommitIndex();
+    }
+
+    /** Returns whether only memory holds the rows, because the disk needed the space of the checkpoint. */
+    public boolean isCheckpointDiscarded() {
+        return store.isCheckpointDiscarded();
     }
 
     /** Returns whether this replica leads and executes calls. */

@@ -1,24 +1,33 @@
 package io.hotshard.replication;
 
 import io.hotshard.replication.Message.DiscardPermit;
+import io.hotshard.replication.Message.RebuildPermit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
- * Permits a follower without the space for two checkpoints to delete its own first, while a majority of other replicas
- * stores its entries. See journal/bugs/storage/no-space-for-two-checkpoints.md.
+ * Permits a follower to give up its copy while a majority of other replicas stores its entries: a checkpoint whose space it
+ * needs, the memory of removed files, or files that it cannot read. See journal/design/destroying-copies.md.
  */
 final class DiscardCoordinator {
     /** Within this time, other replicas whose files were removed at once have reported that too. */
     private static final long REMOVAL_DELAY_NS = 1_000_000_000;
 
+    /** The entry at index was appended after the first arrival of requestId. */
+    private record Rebuild(long requestId, long index) {}
+
     private final ReplicaContext context;
     private final Replicators replicators;
     private final long termStartIndex;
+    private final LongSupplier noOpAppender;
+    private final Map<Integer, Rebuild> rebuildsByNodeId = new HashMap<>();
     private final Map<Integer, Long> permitSequencesByNodeId = new HashMap<>();
     private final Map<Integer, Long> removalTimesNsByNodeId = new HashMap<>();
 
-    DiscardCoordinator(ReplicaContext context, Replicators replicators, long termStartIndex) {
+    DiscardCoordinator(
+            ReplicaContext context, Replicators replicators, long termStartIndex, LongSupplier noOpAppender) {
+        this.noOpAppender = noOpAppender;
         this.context = context;
         this.replicators = replicators;
         this.termStartIndex = termStartIndex;
@@ -42,6 +51,19 @@ final class DiscardCoordinator {
             long sequence = context.allocateSequence();
             permitSequencesByNodeId.put(follower.getNodeId(), sequence);
             context.sendMessage(follower.getNodeId(), new DiscardPermit(context.createHeader(), sequence, storedIndex));
+        }
+    }
+
+    /**
+     * The closed follower cannot tell what it holds, and repeats its request at each heartbeat. A new entry follows all that it
+     * has acknowledged, and its commit proves that this leader is current, and that the other disks complete their writes.
+     */
+    void handleRebuildRequest(Replicator follower, long requestId) {
+        Rebuild rebuild = rebuildsByNodeId.get(follower.getNodeId());
+        if (rebuild == null || rebuild.requestId() != requestId) {
+            rebuildsByNodeId.put(follower.getNodeId(), new Rebuild(requestId, noOpAppender.getAsLong()));
+        } else if (Math.min(context.applier.getCommitIndex(), computeIndexStoredWithout(follower)) >= rebuild.index()) {
+            context.sendMessage(follower.getNodeId(), new RebuildPermit(context.createHeader(), requestId));
         }
     }
 

@@ -3,6 +3,7 @@ package io.hotshard.replication;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.RebuildRequest;
 import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.storage.log.Log;
@@ -47,12 +48,12 @@ final class Leader implements Role {
         readConfirmer = new ReadConfirmer(context, replicators);
         quorumClock = new QuorumClock(context, replicators);
         transfer = new LeadershipTransfer(context, replicators);
-        discardCoordinator = new DiscardCoordinator(context, replicators, termStartIndex);
+        discardCoordinator = new DiscardCoordinator(context, replicators, termStartIndex, this::appendNoOp);
         membershipChange = new MembershipChange(context, replicators, transfer, this::appendConfiguration);
         registrar = new Registrar(context, replicators, this::appendConfiguration);
         registrar.registerReplicas(candidate::hasForcedVote);
         if (log.getLastIndex() < termStartIndex) {
-            appendEntry(RaftLog.NO_OP, RaftLog.NO_PAYLOAD);
+            appendNoOp();
         }
     }
 
@@ -89,6 +90,10 @@ final class Leader implements Role {
         context.membership.reloadConfiguration();
     }
 
+    private long appendNoOp() {
+        return appendEntry(RaftLog.NO_OP, RaftLog.NO_PAYLOAD);
+    }
+
     long appendEntry(int type, byte[] payload) {
         long index = log.getLastIndex() + 1;
         log.append(new LogEntry(context.getTerm(), index, type, payload));
@@ -117,6 +122,13 @@ final class Leader implements Role {
         discardCoordinator.handleResponse(replicator);
         advanceCommitIndex();
         readConfirmer.updateConfirmedRound();
+    }
+
+    void handleRebuildRequest(int senderNodeId, RebuildRequest request) {
+        Replicator replicator = replicators.findReplicator(senderNodeId);
+        if (replicator != null) {
+            discardCoordinator.handleRebuildRequest(replicator, request.requestId());
+        }
     }
 
     void handleTransferRefusal(int senderNodeId, TransferRefusal refusal) {

@@ -15,10 +15,14 @@ sealed interface Message {
         DATA_REPLICA,
         /** A data replica that the leader's timeline did not need, because it was demoted before that started. */
         DEMOTED_REPLICA,
-        ARBITER
+        ARBITER,
+        /**
+         * A data replica that lacks a timeline that needed it, and that precedes the one in the header. From cluster version 3 on.
+         */
+        OUTDATED_REPLICA
     }
 
-    /** The sender's state when it created the message. recipient applies only to the frames of a {@link Replicator}. */
+    /** The sender's state when it created the message. recipient applies only to the frames of a {@link Replicator}, and to a {@link RemovalNotice}. */
     record Header(long term, Identity identity, CommitPoint commitPoint, Recipient recipient) {
         Header(long term, Identity identity, CommitPoint commitPoint) {
             this(term, identity, commitPoint, Recipient.DATA_REPLICA);
@@ -83,6 +87,12 @@ sealed interface Message {
 
     /** Permits a follower to delete its checkpoint, if it has acknowledged no entry after storedIndex. */
     record DiscardPermit(Header header, long sequence, long storedIndex) implements Message {}
+
+    /** Asks a leader for a {@link RebuildPermit}, for a replica that cannot open. From cluster version 3 on. */
+    record RebuildRequest(Header header, long requestId) implements Message {}
+
+    /** States that a majority of other data replicas has durably stored the log that the leader had at the request's arrival. */
+    record RebuildPermit(Header header, long requestId) implements Message {}
 
     /** Tells a leader that its follower has no disk space for a transfer. */
     record TransferRefusal(Header header, long transferId) implements Message {}

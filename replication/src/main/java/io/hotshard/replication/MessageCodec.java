@@ -14,6 +14,8 @@ import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.RebuildPermit;
+import io.hotshard.replication.Message.RebuildRequest;
 import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
@@ -58,7 +60,9 @@ final class MessageCodec {
         TRANSFER_REFUSAL,
         FRAGMENT,
         DISCARD_PERMIT,
-        TAKEOVER_REQUEST
+        TAKEOVER_REQUEST,
+        REBUILD_REQUEST,
+        REBUILD_PERMIT
     }
 
     private MessageCodec() {}
@@ -87,6 +91,8 @@ final class MessageCodec {
             case Refusal refusal -> writeRefusal(writer, refusal);
             case Fragment fragment -> writeFragment(writer, fragment, parts);
             case DiscardPermit permit -> writeDiscardPermit(writer, permit);
+            case RebuildRequest request -> writeRebuildMessage(writer, Kind.REBUILD_REQUEST, request.requestId());
+            case RebuildPermit permit -> writeRebuildMessage(writer, Kind.REBUILD_PERMIT, permit.requestId());
             case PauseNotice notice -> writePauseNotice(writer, notice);
             case TransferRefusal refusal -> writeTransferRefusal(writer, refusal);
         }
@@ -112,6 +118,8 @@ final class MessageCodec {
             case TRANSFER_REFUSAL -> new TransferRefusal(header, readCounter(reader));
             case FRAGMENT -> readFragment(reader, header);
             case DISCARD_PERMIT -> new DiscardPermit(header, readCounter(reader), readCounter(reader));
+            case REBUILD_REQUEST -> new RebuildRequest(header, reader.readLong());
+            case REBUILD_PERMIT -> new RebuildPermit(header, reader.readLong());
             case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
             case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
@@ -120,12 +128,6 @@ final class MessageCodec {
             throw new MalformedDataException(reader.getRemainingBytes() + " bytes follow a replication message");
         }
         return message;
-    }
-
-    static boolean isAppendFrame(byte[] frame) {
-        ByteReader reader = Frames.readBody(frame);
-        readHeader(reader);
-        return reader.readEnum(KINDS) == Kind.APPEND;
     }
 
     private static void writeHeader(ByteWriter writer, Header header) {
@@ -300,6 +302,11 @@ final class MessageCodec {
         writer.writeByte(Kind.DISCARD_PERMIT.ordinal());
         writer.writeLong(permit.sequence());
         writer.writeLong(permit.storedIndex());
+    }
+
+    private static void writeRebuildMessage(ByteWriter writer, Kind kind, long requestId) {
+        writer.writeByte(kind.ordinal());
+        writer.writeLong(requestId);
     }
 
     private static void writeAppendResponse(ByteWriter writer, AppendResponse response) {

@@ -12,6 +12,7 @@ import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.RebuildRequest;
 import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
@@ -96,11 +97,6 @@ public final class RaftReplica implements Replica {
     public static byte[] createInitialHardState(List<Integer> voterNodeIds) {
         return HardState.createInitial(Identity.INITIAL_DIRECTORY_ID, Configuration.createInitial(voterNodeIds))
                 .encodeBytes();
-    }
-
-    /** Returns whether a REPLICATION frame has a leader's entries or heartbeat. */
-    public static boolean isAppendFrame(byte[] frame) {
-        return MessageCodec.isAppendFrame(frame);
     }
 
     @Override
@@ -197,6 +193,8 @@ public final class RaftReplica implements Replica {
                 cutLinkMonitor.handleVoteResponse(senderNodeId, response, follower);
                 takeOverIf(follower.getTakeover().handleVoteResponse(senderNodeId));
             }
+            case RebuildRequest request
+            when role instanceof Leader leader -> leader.handleRebuildRequest(senderNodeId, request);
             case TakeoverRequest _
             when role instanceof Leader leader -> leader.getTransfer().startTransfer(senderNodeId);
             case TimeoutNow _
@@ -455,6 +453,11 @@ public final class RaftReplica implements Replica {
     @Override
     public byte[] createCheckpointMetadata(long index) {
         return context.membership.findConfigurationAt(index).encodeBytes();
+    }
+
+    @Override
+    public void setClusterVersion(int clusterVersion) {
+        context.setClusterVersion(clusterVersion);
     }
 
     @Override

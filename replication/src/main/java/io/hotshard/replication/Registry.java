@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,20 @@ record Registry(long index, List<Registration> registrations, List<Timeline> tim
             }
         }
         return false;
+    }
+
+    /** Returns the first timeline that starts after index and passes filter, or null. The shard's creation is none. */
+    @Nullable
+    Timeline findTimelineAfter(long index, Predicate<Timeline> filter) {
+        Timeline first = null;
+        for (int offset = timelines.size() - 1;
+                offset >= 0 && timelines.get(offset).startIndex() > Math.max(index, 1);
+                offset--) {
+            if (filter.test(timelines.get(offset))) {
+                first = timelines.get(offset);
+            }
+        }
+        return first;
     }
 
     Registry withRegistration(long entryIndex, Registration registration) {

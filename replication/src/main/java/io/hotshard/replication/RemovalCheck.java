@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
 import java.util.Collections;
@@ -24,16 +25,32 @@ final class RemovalCheck {
 
     /** See {@link Replica#checkRemoval}. */
     boolean checkRemoval(List<Integer> voterNodeIds) {
-        RemovalQuery query = new RemovalQuery(context.createHeader());
-        if (voterNodeIds.isEmpty()
-                || query.header().commitPoint().index() == 0
-                || hasLoggedRemoval()
-                || confirmedCommitIndex == context.applier.getCommitIndex()) {
+        if (isEmpty() || hasLoggedRemoval()) {
             return true;
         }
+        if (voterNodeIds.isEmpty()) {
+            return keepUnappliedEntries();
+        }
+        if (confirmedCommitIndex == context.applier.getCommitIndex()) {
+            return true;
+        }
+        RemovalQuery query = new RemovalQuery(context.createHeader());
         successorNodeIds = voterNodeIds;
         voterNodeIds.forEach(nodeId -> context.sendMessage(nodeId, query));
         return false;
+    }
+
+    /** After damage, a replica with entries can know of no commit. */
+    private boolean isEmpty() {
+        return context.log.getLastIndex() == 0 && context.getCommitPoint().index() == 0;
+    }
+
+    /** Returns whether the applied state shows all commits that this replica knows, and all later entries have a durable copy. */
+    private boolean keepUnappliedEntries() {
+        long commitIndex = context.applier.getCommitIndex();
+        return !context.hasLogGap()
+                && context.applier.getAppliedPosition().index() == commitIndex
+                && (context.log.getLastIndex() <= commitIndex || context.log.keepSuffix(commitIndex + 1));
     }
 
     /** A replica that lacks its checkpoint can have lost the configuration that names it. */
@@ -47,14 +64,32 @@ final class RemovalCheck {
         return peerValidator.validateCommitPoint(nodeId, point)
                 && context.applier.isLeading()
                 && !context.membership.isMember(nodeId)
-                && context.membership.isSettled(context.applier.getCommitIndex());
+                && context.membership.isSettled(context.applier.getCommitIndex())
+                && !canLackCommitsAfter(point);
+    }
+
+    /**
+     * Returns whether this shard has resumed after point, and before its last change of members, in a way that can lose commits.
+     * The entries after point then need a copy, which only an open replica makes.
+     */
+    private boolean canLackCommitsAfter(CommitPoint point) {
+        Configuration configuration = context.membership.getConfiguration();
+        boolean wasRecovered = Terms.getRecoveryEpoch(context.getTerm()) > 0;
+        Timeline timeline = configuration
+                .registry()
+                .findTimelineAfter(point.index(), candidate -> wasRecovered || candidate.needsAllVoters());
+        return timeline != null && timeline.startIndex() <= configuration.index();
     }
 
     void handleRemovalNotice(int senderNodeId, RemovalNotice notice) {
         // The loss of a commit starts a timeline, and one that started after the removal says nothing about this log.
         boolean precedesTimeline = notice.configurationIndex()
-                < notice.header().commitPoint().timeline().startIndex();
+                        < notice.header().commitPoint().timeline().startIndex()
+                && notice.header().recipient() != Recipient.OUTDATED_REPLICA;
+        // The answer to a vote request can come from a replica that lacks this one's commits.
         if (successorNodeIds.contains(senderNodeId)
+                && notice.header().commitPoint().index()
+                        >= context.getCommitPoint().index()
                 && (precedesTimeline || context.keepUnconfirmedSuffix(notice.header()))) {
             confirmedCommitIndex = context.applier.getCommitIndex();
         }

@@ -109,12 +109,13 @@ public interface Replica {
     /**
      * Returns whether this replica may be deleted, given that the shard has moved to voterNodeIds, which exclude it.
      * Otherwise it asks those nodes, and the caller repeats this. It stays false while their history conflicts.
+     * voterNodeIds is empty for an abandoned shard, and the caller must then have found that the applied state holds no data.
      */
     boolean checkRemoval(List<Integer> voterNodeIds);
 
     /**
      * Returns whether nodeId may delete a closed replica whose files have point: this replica leads, has committed that
-     * node's removal, and has point in its history. Another history is reported as a conflict.
+     * node's removal, and has point in its history, and no later commit of that replica can be lost. Another history is reported as a conflict.
      */
     boolean confirmRemoval(int nodeId, CommitPoint point);
 
@@ -212,7 +213,13 @@ public interface Replica {
      */
     void waiveVoters(List<Integer> nodeIds);
 
-    /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
+    /** Sets the version whose messages all nodes can read. It is 1 at first. */
+    void setClusterVersion(int clusterVersion);
+
+    /**
+     * Lets this replica count as verified without proof. Acknowledged batches can be lost. A log without its checkpoint is
+     * emptied, after a copy by {@link io.hotshard.storage.log.Log#keepSuffix}.
+     */
     void forceVerification();
 
     /** Undoes {@link #forceVerification} and {@link #adoptInitialVoters}, unless the replica has a leader. */

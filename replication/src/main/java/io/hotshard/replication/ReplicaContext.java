@@ -1,6 +1,7 @@
 package io.hotshard.replication;
 
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.ExpiryFloor;
@@ -71,6 +72,7 @@ final class ReplicaContext {
     private ExpiryFloor expiryFloor = ExpiryFloor.NONE;
     private boolean installingCheckpoint;
     private long lastSequence;
+    private int clusterVersion = ClusterVersions.V1;
 
     ReplicaContext(
             ReplicaOptions options,
@@ -331,14 +333,15 @@ final class ReplicaContext {
         // Without a checkpoint, the applier and the registry know nothing of the entries that the log has compacted.
         long storedCommitIndex =
                 Math.max(log.getCommitIndex(), log.getStartPosition().index());
-        boolean hasMissedTimeline = timeline.needsAllVoters()
+        boolean lacksLatestTimeline = timeline.needsAllVoters()
                 && leaderHeader.recipient() != Recipient.DEMOTED_REPLICA
                 && timeline.startIndex() > Math.max(commitIndex, storedCommitIndex)
+                && !membership.getConfiguration().registry().timelines().contains(timeline);
+        boolean hasMissedTimeline = (lacksLatestTimeline || leaderHeader.recipient() == Recipient.OUTDATED_REPLICA)
                 && membership
                         .findConfigurationAt(commitIndex)
                         .listMemberNodeIds()
-                        .contains(options.nodeId())
-                && !membership.getConfiguration().registry().timelines().contains(timeline);
+                        .contains(options.nodeId());
         boolean hasMissedRecovery =
                 Terms.getRecoveryEpoch(RaftLog.getLastPosition(log).term())
                         < Terms.getRecoveryEpoch(leaderHeader.term());
@@ -349,6 +352,24 @@ final class ReplicaContext {
     boolean keepUnconfirmedSuffix(Header leaderHeader) {
         return keepSuffixIfPossiblyCommitted(
                 Math.max(applier.getCommitIndex(), log.getCommitIndex()) + 1, leaderHeader);
+    }
+
+    /**
+     * Returns the first timeline after index that needed all voters, if a later one hides it from the receivers of this replica's
+     * headers. Otherwise, and until all nodes know {@link Recipient#OUTDATED_REPLICA}, it returns null.
+     */
+    @Nullable
+    Timeline findHiddenTimeline(long index) {
+        Timeline timeline = membership.getConfiguration().registry().findTimelineAfter(index, Timeline::needsAllVoters);
+        return timeline != null
+                        && clusterVersion >= ClusterVersions.V3
+                        && timeline.startIndex() < getCommitPoint().timeline().startIndex()
+                ? timeline
+                : null;
+    }
+
+    void setClusterVersion(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
     }
 
     boolean isForced() {
@@ -376,6 +397,12 @@ final class ReplicaContext {
     }
 
     void forceVerification() {
+        if (!options.arbiter()
+                && hasLogGap()
+                && log.getLastIndex() > log.getStartPosition().index()) {
+            // Nothing proves that another replica has these entries. The copy is durable before the reset.
+            log.keepSuffix(log.getStartPosition().index() + 1);
+        }
         alignLogWithCheckpoint();
         membership.clearRemovalNotice();
         forced = true;

@@ -65,6 +65,7 @@ final class Replicator {
     private DiscardState discardState = DiscardState.NONE;
     private final long termStartIndex;
     private long durableIndex;
+    private long reportedCommitIndex;
     private long answeredSequence;
 
     /** The last frame that was created before this link, or before it learned of that incarnation. */
@@ -368,6 +369,7 @@ final class Replicator {
         lastResponseNs = context.getNowNs();
         if (response.sequence() >= answeredSequence) {
             answeredSequence = response.sequence();
+            reportedCommitIndex = response.header().commitPoint().index();
             clock.handleResponse(
                     response.sequence(),
                     response.wallTimeMs(),
@@ -613,11 +615,17 @@ final class Replicator {
         if (arbiter) {
             return Recipient.ARBITER;
         }
-        return isDemoted()
-                        && context.membership.getConfiguration().index()
-                                < context.getCommitPoint().timeline().startIndex()
+        Timeline hiddenTimeline = context.findHiddenTimeline(Math.max(nextIndex - 1, reportedCommitIndex));
+        if (hiddenTimeline != null && !wasDemotedBefore(hiddenTimeline)) {
+            return Recipient.OUTDATED_REPLICA;
+        }
+        return isDemoted() && wasDemotedBefore(context.getCommitPoint().timeline())
                 ? Recipient.DEMOTED_REPLICA
                 : Recipient.DATA_REPLICA;
+    }
+
+    private boolean wasDemotedBefore(Timeline timeline) {
+        return isDemoted() && context.membership.getConfiguration().index() < timeline.startIndex();
     }
 
     private Append createAppend(LogPosition previous, List<LogEntry> entries) {

@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.VoteRequest;
@@ -18,7 +19,7 @@ final class Voter {
      * replica must not disturb the shard, but the sender can also be a voter whose entry this replica still lacks.
      */
     boolean admitRequestOfNonMember(int senderNodeId, VoteRequest request, Role role) {
-        sendRemovalNotice(senderNodeId);
+        sendRemovalNotice(senderNodeId, request.header().commitPoint());
         return !role.hasLiveLeader() && compareLog(request) >= 0;
     }
 
@@ -27,15 +28,20 @@ final class Voter {
         if (context.applier.isLeading()
                 && !context.membership.isMember(senderNodeId)
                 && query.header().commitPoint().index() <= context.applier.getCommitIndex()) {
-            sendRemovalNotice(senderNodeId);
+            sendRemovalNotice(senderNodeId, query.header().commitPoint());
         }
     }
 
-    private void sendRemovalNotice(int nodeId) {
+    private void sendRemovalNotice(int nodeId, CommitPoint point) {
         Configuration configuration = context.membership.getConfiguration();
         if (configuration.index() > 0 && context.membership.isSettled(context.applier.getCommitIndex())) {
+            Timeline hiddenTimeline = context.findHiddenTimeline(point.index());
+            Recipient recipient = hiddenTimeline != null && hiddenTimeline.startIndex() <= configuration.index()
+                    ? Recipient.OUTDATED_REPLICA
+                    : Recipient.DATA_REPLICA;
             context.sendMessage(
-                    nodeId, new RemovalNotice(context.createHeader(), configuration.index(), configuration.version()));
+                    nodeId,
+                    new RemovalNotice(context.createHeader(recipient), configuration.index(), configuration.version()));
         }
     }
 

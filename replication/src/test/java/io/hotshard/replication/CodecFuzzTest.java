@@ -50,6 +50,8 @@ final class CodecFuzzTest {
                 new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
                 new TransferRefusal(header, 2),
                 new DiscardPermit(header, 2, 4),
+                new Message.RebuildRequest(header, 5),
+                new Message.RebuildPermit(header, 5),
                 new TakeoverRequest(header),
                 new Fragment(header, 3, 2, 100, 10, new byte[3]),
                 new AppendResponse(

@@ -4,15 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.TestCluster.Packet;
 import io.hotshard.storage.log.LogListing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first leader stops with two entries that no other replica has, and returns after the shard has continued. */
 final class KeptSuffixTest {
@@ -164,6 +167,113 @@ final class KeptSuffixTest {
         cluster.waitUntilConverged();
 
         assertEquals(List.of(fileName), listKeptFiles());
+    }
+
+    @ParameterizedTest(name = "isRemoved={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsSuffixIfLaterTimelineHidesTheOneThatWaivedIt(boolean isRemoved) throws IOException {
+        recoverSurvivors(false);
+        List<Integer> voterNodeIds = List.of(1, 2, cluster.addLearner().nodeId);
+        if (isRemoved) {
+            cluster.changeMembership(1, voterNodeIds);
+        } else {
+            // The returning node's vote is demoted before the later timeline, which thus does not need it.
+            TestNode arbiter = cluster.addArbiter();
+            cluster.changeMembership(1, new Members(List.of(1, 2, arbiter.nodeId), List.of(1, 2, 0)));
+        }
+        cluster.nodes.stream().filter(TestNode::isRunning).forEach(node -> node.restartFrom(node.createBackup()));
+        cluster.commitBatches(1);
+
+        returningNode.startProcess();
+        cluster.waitUntil(
+                3_000, () -> isRemoved ? returningNode.replica.checkRemoval(voterNodeIds) : returningNode.isVerified());
+
+        assertEquals(List.of(fileName), listKeptFiles());
+    }
+
+    @Test
+    void namesNoHiddenTimelineBeforeClusterVersion3() {
+        cluster.clusterVersion = ClusterVersions.V2;
+        recoverSurvivors(false);
+        recoverSurvivors(false);
+        List<Packet> packets = cluster.capturePackets(
+                false, packet -> packet.decodeMessage().header().recipient() == Message.Recipient.OUTDATED_REPLICA);
+
+        returningNode.startProcess();
+        cluster.waitUntilConverged();
+
+        assertEquals(List.of(), packets);
+    }
+
+    @ParameterizedTest(name = "forced={0}")
+    @ValueSource(booleans = {false, true})
+    void confirmsNoRemovalOfClosedReplicaAfterRecovery(boolean forced) {
+        CommitPoint point = readCommitPoint(returningNode);
+        recoverSurvivors(forced);
+        cluster.changeMembership(1, List.of(1, 2, cluster.addLearner().nodeId));
+
+        assertFalse(cluster.waitForLeader().replica.confirmRemoval(returningNode.nodeId, point));
+    }
+
+    @Test
+    void confirmsRemovalOfClosedReplicaAfterFailover() {
+        cluster.changeMembership(1, List.of(1, 2, cluster.addLearner().nodeId));
+
+        assertTrue(
+                cluster.waitForLeader().replica.confirmRemoval(returningNode.nodeId, readCommitPoint(returningNode)));
+    }
+
+    @Test
+    void keepsSuffixBeforeRemovalWithoutSuccessors() throws IOException {
+        survivors.forEach(TestNode::losePower);
+        returningNode.startProcess();
+
+        cluster.waitUntil(3_000, () -> returningNode.replica.checkRemoval(List.of()));
+
+        assertEquals(1, listKeptFiles().size());
+    }
+
+    @Test
+    void keepsLogWithoutCheckpointBeforeForcedVerificationEmptiesIt() throws IOException {
+        cluster.commitBatches(40);
+        TestNode leader = cluster.waitForLeader();
+        leader.writeCheckpoint();
+        cluster.runForMs(500);
+        cluster.commitBatches(2);
+        survivors.forEach(TestNode::losePower);
+        leader.durableCheckpoint = TestStore.Checkpoint.NONE;
+        leader.startProcess();
+        long startIndex = leader.log.getStartPosition().index();
+        assertTrue(startIndex > 0);
+        String expectedName = "abandoned-log-%d-%d-%d"
+                .formatted(leader.log.getTerm(leader.log.getLastIndex()), startIndex + 1, leader.log.getLastIndex());
+
+        leader.runInput(leader.replica::forceVerification);
+        cluster.runForMs(100);
+
+        assertEquals(0, leader.log.getLastIndex());
+        assertEquals(List.of(expectedName), LogListing.readFrom(leader.files).abandonedSuffixNames());
+    }
+
+    @Test
+    void ignoresRemovalNoticeOfReplicaThatLacksItsCommits() {
+        returningNode.startProcess();
+        cluster.waitUntilConverged();
+        cluster.isolateNode(returningNode);
+        assertFalse(returningNode.replica.checkRemoval(List.of(1, 2)));
+        Message.Header header = new Message.Header(1, Identity.UNKNOWN, CommitPoint.ORIGIN);
+
+        returningNode.replica.receiveFrame(1, MessageCodec.encodeFrame(0, new Message.RemovalNotice(header, 1, 1)));
+
+        assertFalse(returningNode.replica.checkRemoval(List.of(1, 2)));
+    }
+
+    private static CommitPoint readCommitPoint(TestNode node) {
+        try {
+            return CommitPoint.readStoredPoint(node.files);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void recoverSurvivors(boolean forced) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +42,30 @@ final class SoleVoterDamageTest {
             node.restartFrom(intactBackup);
             cluster.waitUntilConverged();
         }
+    }
+
+    @Test
+    void refusesToServeIfLastCommitAndDurableEndAreBothDamaged() throws IOException {
+        cluster.runForMs(1_000);
+        Map<String, byte[]> earlierFiles = node.files.copyFiles();
+        long index = cluster.commitBatches(1);
+        node.losePower();
+        for (Map.Entry<String, byte[]> file : node.files.copyFiles().entrySet()) {
+            byte[] bytes = file.getValue();
+            byte[] earlierBytes = Arrays.copyOf(earlierFiles.getOrDefault(file.getKey(), new byte[0]), bytes.length);
+            int offset = bytes.length - 1;
+            while (offset >= 0 && bytes[offset] == earlierBytes[offset]) {
+                offset--;
+            }
+            if (offset >= 0) {
+                node.files.flipBit(file.getKey(), (long) offset * Byte.SIZE);
+            }
+        }
+
+        node.startProcess();
+
+        assertEquals(index - 1, node.log.getLastIndex());
+        assertTrue(node.isRejoining(), cluster::describeNodes);
     }
 
     @Test

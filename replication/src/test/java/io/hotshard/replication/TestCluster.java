@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import io.hotshard.protocol.ClusterVersions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,7 @@ final class TestCluster {
     /** Sees every packet that is sent, and drops those that it accepts. */
     Predicate<Packet> dropFilter = _ -> false;
 
+    int clusterVersion = ClusterVersions.V3;
     double lossProbability;
     double duplicationProbability;
     double delayProbability;

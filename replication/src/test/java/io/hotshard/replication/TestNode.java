@@ -177,6 +177,7 @@ final class TestNode implements Clock {
                 new Network(),
                 this,
                 cluster.random.split());
+        replica.setClusterVersion(cluster.clusterVersion);
         assertFalse(Arrays.stream(Disk.Queue.values()).anyMatch(disk::hasPendingSteps), "task from the constructor");
         storeDamaged = false;
         superseded = false;

@@ -5,7 +5,10 @@ import io.hotshard.cluster.directory.ShardRecord;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks before each poll of a shard's replicas that no commit counts an arbiter as a copy, and that no arbiter leads. */
+/**
+ * Checks before each poll of a shard's replicas that no commit counts an arbiter as a copy, and that no arbiter leads. It also
+ * checks that a replica gives up its copy only while a majority of others has durably stored its commits.
+ */
 final class CopyChecker {
     /** A disk fault after an acknowledgement does not invalidate it, so these never decrease. */
     private final Map<Integer, Long> maxDurableIndexesByNodeId = new HashMap<>();
@@ -14,6 +17,9 @@ final class CopyChecker {
     private int minReplicaCount = Integer.MAX_VALUE;
 
     private boolean hadArbiter;
+
+    /** That of the last leader that was polled. A recovery can lower it. */
+    private long commitIndex;
 
     void observeRecord(ShardRecord record) {
         minReplicaCount = Math.min(minReplicaCount, record.getDataNodeIds().size());
@@ -32,6 +38,11 @@ final class CopyChecker {
         } else if (replica.isServing()) {
             throw new AssertionError(host + " leads, although it is an arbiter");
         }
+        if (replica.isServing()) {
+            commitIndex = replica.getCommitIndex();
+        } else if (replica.isCheckpointDiscarded()) {
+            checkDestruction(host, "has discarded its checkpoint");
+        }
         long index = replica.isArbiter() ? replica.getDurableIndex() : replica.getCommitIndex();
         int copyCount = 0;
         for (long durableIndex : maxDurableIndexesByNodeId.values()) {
@@ -40,6 +51,20 @@ final class CopyChecker {
         if ((replica.isArbiter() || replica.isServing()) && copyCount <= minReplicaCount / 2) {
             throw new AssertionError(host + " counts index=" + index + ", which has only copyCount=" + copyCount
                     + " of replicaCount=" + minReplicaCount);
+        }
+    }
+
+    /** Call this when the system itself, and no injected fault, destroys the copy on host. */
+    void checkDestruction(ReplicaHost host, String action) {
+        int nodeId = host.getNode().getNodeId();
+        long index = Math.min(commitIndex, maxDurableIndexesByNodeId.getOrDefault(nodeId, 0L));
+        long copyCount = maxDurableIndexesByNodeId.entrySet().stream()
+                .filter(entry -> entry.getKey() != nodeId && entry.getValue() >= index)
+                .count();
+        // An abandoned shard has no replicas, and must hold no data.
+        if (index > 0 && minReplicaCount > 0 && copyCount <= minReplicaCount / 2) {
+            throw new AssertionError(host + " " + action + ", although index=" + index + " has only copyCount="
+                    + copyCount + " on other nodes, of replicaCount=" + minReplicaCount);
         }
     }
 }

@@ -8,6 +8,8 @@ import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ final class ReplicaHost {
     /** Null unless the running process hosts the replica. */
     private @Nullable SimulatedReplicaDriver driver;
 
+    private final List<Runnable> hungDiskSteps = new ArrayList<>();
+    private boolean fsyncHung;
     private long readDelayNs;
     private double diskSlowdown = 1;
     private boolean everCorrupted;
@@ -85,6 +89,23 @@ final class ReplicaHost {
 
     long getAddedDelayNs(Disk.Queue queue) {
         return queue == Disk.Queue.READ ? readDelayNs : 0;
+    }
+
+    /** While hung is true, no task of a queue that writes makes progress. */
+    void setFsyncHung(boolean hung) {
+        fsyncHung = hung;
+        while (!hung && !hungDiskSteps.isEmpty()) {
+            node.execute(hungDiskSteps.removeFirst());
+        }
+    }
+
+    /** Executes a step of a task in queue, at once or after a hung fsync. */
+    void executeDiskStep(Disk.Queue queue, Runnable step) {
+        if (fsyncHung && queue != Disk.Queue.READ) {
+            hungDiskSteps.add(step);
+        } else {
+            node.execute(step);
+        }
     }
 
     void setDiskSlowdown(double factor) {

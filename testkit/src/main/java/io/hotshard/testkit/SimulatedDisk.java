@@ -63,7 +63,7 @@ final class SimulatedDisk implements Disk {
     private void scheduleStep(Queue queue, Runnable step) {
         events.schedule(
                 host.drawDiskDelayNs() + host.getAddedDelayNs(queue),
-                () -> host.getNode().execute(() -> {
+                () -> host.executeDiskStep(queue, () -> {
                     if (!stopped) {
                         step.run();
                     }

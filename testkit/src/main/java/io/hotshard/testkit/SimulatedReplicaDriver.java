@@ -17,6 +17,7 @@ import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread and the disk of one replica in one simulated process. A failure that no fault explains ends the run. */
 final class SimulatedReplicaDriver implements ReplicaDriver {
+    private static final String VOTE_FILE_NAME = "vote";
+
     private final SimulatedCluster cluster;
     private final EventQueue events;
     private final SimulatedProcess process;
@@ -56,9 +59,13 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
     private long pollReplica() {
         ShardReplica replica = getLifecycle().findReplica();
         if (replica != null) {
-            cluster.getCopyChecker(host.getShardId()).checkReplica(host, replica);
+            getCopyChecker().checkReplica(host, replica);
         }
         return getLifecycle().poll();
+    }
+
+    private CopyChecker getCopyChecker() {
+        return cluster.getCopyChecker(host.getShardId());
     }
 
     ReplicaLifecycle getLifecycle() {
@@ -80,6 +87,9 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
     /** Also follows the end of the process, in any state of the replica. */
     @Override
     public void detachReplica() {
+        if (node.isRunningProcess(process)) {
+            getCopyChecker().checkDestruction(host, "is deleted");
+        }
         detached = true;
         continuation = null;
         stopDisk();
@@ -148,6 +158,7 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         if (!host.isOpenable()) {
             throw new ErrorInjector.InjectedError();
         }
+        Set<String> previousNames = Set.copyOf(host.getFiles().listFiles());
         ShardReplica replica = opener.openReplica(new ShardEnvironment(
                 wrapDevice(
                         PeerNetwork.class,
@@ -160,6 +171,9 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
                 environment.clusterVersion(),
                 environment.decoderThread()));
         loadedReplica = replica;
+        if (hasEmptiedDirectory(previousNames)) {
+            getCopyChecker().checkDestruction(host, "has emptied its directory");
+        }
         if (!cluster.getOptions().runsAgents()) {
             // Witnesses are agents.
             replica.setWitnesses(WitnessSelection.NONE);
@@ -167,6 +181,14 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         replica.joinLeaderThread(node.getLeaderThread());
         host.countOpening();
         return replica;
+    }
+
+    /** An opening writes no vote file. An operator's recovery can rename it, which destroys nothing. */
+    private boolean hasEmptiedDirectory(Set<String> previousNames) throws IOException {
+        return previousNames.contains(VOTE_FILE_NAME)
+                && host.getFiles().listFiles().stream()
+                        .noneMatch(name -> name.equals(VOTE_FILE_NAME)
+                                || (name.endsWith(VOTE_FILE_NAME) && !previousNames.contains(name)));
     }
 
     @Override
@@ -187,10 +209,8 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         events.trace("{} stops: {}", host, cause.toString());
         switch (cause) {
             case MemoryFileSystem.CrashException _ -> node.completeArmedCrash();
-            case MemoryFileSystem.DeviceException _,
-                    UnreadableFileException _,
-                    ErrorInjector.InjectedError _,
-                    ReplicaFilesRemovedException _ -> {}
+            case ReplicaFilesRemovedException _ -> getCopyChecker().checkDestruction(host, "drops its memory");
+            case MemoryFileSystem.DeviceException _, UnreadableFileException _, ErrorInjector.InjectedError _ -> {}
             case IOException _ when host.wasEverCorrupted() -> {}
             default -> throwUnexpectedFailure(cause);
         }

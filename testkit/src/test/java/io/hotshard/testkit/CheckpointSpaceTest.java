@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A replica keeps the disk space for its next checkpoint, so that its log can always be compacted. */
 final class CheckpointSpaceTest {
@@ -291,6 +293,23 @@ final class CheckpointSpaceTest {
 
         assertEquals(2, sendCall(READ, 0, 1, 0).awaitCount());
         scenario.checkConvergence();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the first commit after a restart of all voters needs the acknowledgement of each",
+            withExceptions = AssertionFailedError.class)
+    void servesAfterFullRestartWhileOneFollowerHasNoSpaceForTheCheckpoint() {
+        ReplicaHost follower = compactLogWithoutFollower();
+        List<ReplicaHost> hosts = scenario.getHosts(HOME);
+        hosts.forEach(ReplicaHost::closeReplica);
+        reconnectFollower();
+        hosts.forEach(ReplicaHost::openReplica);
+        follower.getFiles().setCapacityBytes(200 * KIB);
+
+        scenario.cluster.runFor(30_000);
+
+        assertTrue(scenario.isServing(HOME), scenario.cluster::describeShards);
     }
 
     /** The rows take about 410 KiB. The largest capacity leaves the space of a second checkpoint, but not the reserve. */

@@ -7,6 +7,7 @@ import io.hotshard.cluster.AbandonedFiles;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.protocol.Clock;
+import io.hotshard.replication.RebuildRequester.Permit;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
@@ -74,7 +75,7 @@ public final class ReplicaLifecycle {
         this.clock = clock;
         this.environmentFactory = environmentFactory;
         this.opener = opener;
-        this.unreadablePolicy = new UnreadableReplicaPolicy(electionTimeoutMs);
+        this.unreadablePolicy = new UnreadableReplicaPolicy(shardId, electionTimeoutMs);
     }
 
     /** Any thread. */
@@ -192,10 +193,10 @@ public final class ReplicaLifecycle {
         driver.reportFailure("shardId=" + shardId + " failed, and will be reopened from " + driver.getFiles(), cause);
     }
 
-    /** Drops frame if the replica is not open. MalformedDataException propagates, and has changed nothing. */
+    /** The replica need not be open. MalformedDataException propagates, and has changed nothing. */
     void receivePeerFrame(int senderNodeId, byte[] frame) {
         if (replica == null) {
-            unreadablePolicy.recordDroppedFrame(frame, clock.getMonotonicNs());
+            unreadablePolicy.receivePeerFrame(senderNodeId, frame, clock.getMonotonicNs());
             return;
         }
         driver.requestPoll();
@@ -245,9 +246,9 @@ public final class ReplicaLifecycle {
         driver.runBlocking("open", () -> {
             try {
                 ShardReplica opened = driver.openReplica(environment, nextOpener);
-                return () -> finishOpen(opened);
+                return () -> finishOpen(opened, environment);
             } catch (IOException | RuntimeException | Error e) {
-                return () -> handleOpenFailure(e);
+                return () -> handleOpenFailure(e, environment);
             }
         });
     }
@@ -256,22 +257,35 @@ public final class ReplicaLifecycle {
     private ReplicaDriver.Opener createOpener() {
         boolean abandonsFiles = abandonsFilesAtOpening;
         abandonsFilesAtOpening = false;
-        boolean deletesFiles = unreadablePolicy.shouldDeleteFiles(clock.getMonotonicNs());
+        Permit permit = unreadablePolicy.findPermit(clock.getMonotonicNs());
         return environment -> {
             FileSystem files = driver.getFiles();
             if (abandonsFiles) {
                 AbandonedFiles.abandonFiles(files);
-            } else if (deletesFiles) {
-                LOGGER.warn("Emptying {}, which is unreadable, while shardId={} has a leader", files, shardId);
-                ShardReplica.deleteFiles(files);
+            } else if (permit != null) {
+                emptyUnreadableFiles(files, permit);
             }
             return opener.openReplica(environment);
         };
     }
 
-    private void finishOpen(ShardReplica opened) {
+    /** Blocks. */
+    private void emptyUnreadableFiles(FileSystem files, Permit permit) throws IOException {
+        LOGGER.warn("Emptying {}, which is unreadable, since a majority of others stores shardId={}", files, shardId);
+        if (permit.coversFiles(files)) {
+            ShardReplica.deleteFiles(files);
+        } else {
+            LOGGER.warn(
+                    "The files in {} can hold commits that a recovery has lost, and are kept as {}*",
+                    files,
+                    AbandonedFiles.NAME_PREFIX);
+            AbandonedFiles.abandonFiles(files);
+        }
+    }
+
+    private void finishOpen(ShardReplica opened, ShardEnvironment environment) {
         openedNs = clock.getMonotonicNs();
-        unreadablePolicy.recordOpening(null, openedNs);
+        unreadablePolicy.recordOpening(null, environment, openedNs);
         if (state == ReplicaState.OPENING_TO_STOP) {
             driver.stopDisk();
             beginClose(opened, ReplicaState.CLOSING_TO_STOP, "stopping");
@@ -283,8 +297,8 @@ public final class ReplicaLifecycle {
         }
     }
 
-    private void handleOpenFailure(Throwable cause) {
-        unreadablePolicy.recordOpening(cause, clock.getMonotonicNs());
+    private void handleOpenFailure(Throwable cause, ShardEnvironment environment) {
+        unreadablePolicy.recordOpening(cause, environment, clock.getMonotonicNs());
         String stopMessage = cause instanceof UnsupportedFormatException ? findStopMessage(cause) : null;
         closedReason = stopMessage == null ? "cannot be opened: " + cause : stopMessage;
         finishClose();

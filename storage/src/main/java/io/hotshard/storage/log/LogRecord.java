@@ -102,12 +102,13 @@ record LogRecord(
                 : 0;
     }
 
-    /** Returns whether input has the header of a group with an expected sequence, at offset or later. */
-    static boolean hasGroupFrom(ByteBuffer input, int inputOffset, int offset, LongPredicate isExpectedSequence) {
+    /** Returns whether input has a header with an expected sequence, at offset or later. */
+    static boolean hasHeaderFrom(
+            ByteBuffer input, int inputOffset, int offset, LongPredicate isExpectedSequence, boolean mustStartGroup) {
         for (int start = offset - inputOffset; start <= input.limit() - HEADER_BYTES; start++) {
             if (hasIntactHeader(input, start, inputOffset + start)
                     && isExpectedSequence.test(input.getLong(start + SEQUENCE_FIELD))
-                    && input.get(start + STARTS_GROUP_FIELD) != 0) {
+                    && (!mustStartGroup || input.get(start + STARTS_GROUP_FIELD) != 0)) {
                 return true;
             }
         }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the longest intact prefix of a log, makes it durable, and retains or deletes all other segment files.
  *
  * <p>Only one group is ever unsynced. An unreadable record is therefore a torn write if no later group exists, and
- * damage otherwise. Damage within the very last group looks like a torn write, unless a {@link DurableEndFile} covers it.
+ * damage otherwise. Damage within the very last group looks like a torn write, unless a {@link DurableEndFile} covers it, or
+ * is damaged too: that file is written between two groups, so a crash cannot tear both.
  */
 final class LogRecovery {
     /** What a log continues from. */
@@ -29,6 +30,7 @@ final class LogRecovery {
     private LogIndex index = new LogIndex(LogPosition.ORIGIN);
     private final SegmentScanner scanner = new SegmentScanner();
     private int lastGroupOffset;
+    private boolean durableEndDamaged;
 
     /** The verified bytes. A second read could miss the page cache, and after a failed fsync return others. */
     private final ByteArrayOutputStream lastGroup = new ByteArrayOutputStream();
@@ -78,8 +80,9 @@ final class LogRecovery {
         }
         sealLastSegment();
         deleteUnusedFiles(fileNames, intact);
-        if (!intact) {
-            // The repaired log uses the lost sequences again.
+        if (!intact || durableEndDamaged) {
+            // The repaired log uses the lost sequences again, and a torn file would make the next torn group look
+            // damaged.
             files.deleteDurablyIfExists(DurableEndFile.NAME);
         }
         long lastFileNumber =
@@ -95,11 +98,23 @@ final class LogRecovery {
     /** Builds the index without writing, and returns whether the log is intact. */
     private boolean replayLog(List<String> fileNames, @Nullable VoteFile vote) throws IOException {
         DurableEndFile.End durableEnd = DurableEndFile.readEnd(files);
+        durableEndDamaged = durableEnd == null && files.listFiles().contains(DurableEndFile.NAME);
         readHeaders(fileNames);
         // The first segment is written before the first vote.
         return (segmentsBySequence.isEmpty() ? vote == null : replaySegments())
                 && !hasLostNewestHeader()
-                && (durableEnd == null || reachesEnd(durableEnd));
+                && (durableEnd == null || reachesEnd(durableEnd))
+                && !(durableEndDamaged && hasIncompleteGroup());
+    }
+
+    private boolean hasIncompleteGroup() throws IOException {
+        if (index.getSegments().isEmpty()) {
+            return false;
+        }
+        Segment segment = getLastSegment();
+        try (OpenFile file = files.openFile(segment.getFileName())) {
+            return scanner.hasRecordFrom(file, segment.getEndOffset(), segment.getSequence());
+        }
     }
 
     private boolean reachesEnd(DurableEndFile.End end) {

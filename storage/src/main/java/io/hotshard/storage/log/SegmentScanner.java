@@ -31,13 +31,23 @@ final class SegmentScanner {
 
     /** Returns whether a group with an expected sequence starts after offset, which proves offset durable. */
     boolean hasGroupAfter(OpenFile file, int offset, LongPredicate isExpectedSequence) throws IOException {
+        return hasHeaderFrom(file, offset + 1, isExpectedSequence, true);
+    }
+
+    /** Returns whether a record of sequence was written at offset or later, even if only its header is intact. */
+    boolean hasRecordFrom(OpenFile file, int offset, long sequence) throws IOException {
+        return hasHeaderFrom(file, offset, found -> found == sequence, false);
+    }
+
+    private boolean hasHeaderFrom(OpenFile file, int offset, LongPredicate isExpectedSequence, boolean mustStartGroup)
+            throws IOException {
         long lastStart = file.getSize() - LogRecord.HEADER_BYTES;
-        for (int start = offset + 1; start <= lastStart; start = getBufferEndOffset() - LogRecord.HEADER_BYTES + 1) {
+        for (int start = offset; start <= lastStart; start = getBufferEndOffset() - LogRecord.HEADER_BYTES + 1) {
             fillBuffer(file, start, LogRecord.HEADER_BYTES);
             if (getBufferEndOffset() - start < LogRecord.HEADER_BYTES) {
                 throw new EOFException("the segment was truncated during its scan at offset=" + start);
             }
-            if (LogRecord.hasGroupFrom(buffer, bufferOffset, start, isExpectedSequence)) {
+            if (LogRecord.hasHeaderFrom(buffer, bufferOffset, start, isExpectedSequence, mustStartGroup)) {
                 return true;
             }
         }

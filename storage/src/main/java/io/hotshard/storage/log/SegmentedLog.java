@@ -138,6 +138,19 @@ public final class SegmentedLog implements Log, AutoCloseable {
         return LogRecovery.hasCompactedPrefix(files);
     }
 
+    /**
+     * Returns the hard state of a closed log, or null if it has none. Blocks.
+     *
+     * @throws IOException also if its file is damaged
+     */
+    public static byte @Nullable [] readHardState(FileSystem files) throws IOException {
+        VoteFile vote = VoteFile.read(files);
+        if (vote == null && files.listFiles().contains(VoteFile.NAME)) {
+            throw new IOException(VoteFile.NAME + " in " + files + " is damaged");
+        }
+        return vote == null ? null : vote.hardState();
+    }
+
     /** Deletes the hard state of a closed log. Blocks. */
     public static void deleteHardState(FileSystem files) throws IOException {
         files.deleteDurablyIfExists(VoteFile.NAME);
