@@ -69,6 +69,25 @@ final class LostCommitReportTest {
     }
 
     @Test
+    void namesLostTransactionOfTermWithFastClocks() {
+        commitPayment(OWNER);
+        List<Backup> copies = scenario.copyShard(HOME);
+        scenario.cluster.getNodes().forEach(node -> node.setWallOffsetMs(20_000));
+        scenario.cluster.runFor(DETECTION_MS);
+        long lostId = commitPayment(OWNER);
+        for (int changeCount = 0; changeCount < 3; changeCount++) {
+            scenario.restartLeader(HOME);
+            scenario.cluster.runFor(DETECTION_MS);
+        }
+        commitPayment(OWNER);
+        scenario.cluster.getNodes().forEach(node -> node.setWallOffsetMs(0));
+
+        List<AcceptedLoss> losses = recoverAfterLeaderChanges(copies, 0);
+
+        assertTrue(losses.stream().anyMatch(loss -> loss.firstId() <= lostId), () -> lostId + " is not in " + losses);
+    }
+
+    @Test
     void namesNoShardWhoseTransactionsAreAllKept() {
         commitPayment(OWNER);
         List<Backup> copies = scenario.copyShard(HOME);

@@ -30,7 +30,9 @@ final class HistoryTable {
         /** By term: the position after which it allocated its IDs. An earlier release wrote none. */
         TERM_START,
         /** At key 0. */
-        WITNESS_CHECK
+        WITNESS_CHECK,
+        /** By shard ID: the start of this shard's latest term that has acted on that one's frames. From cluster version 3 on. */
+        SHARED_TERM
     }
 
     /**

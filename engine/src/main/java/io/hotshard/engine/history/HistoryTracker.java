@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -112,6 +113,9 @@ public final class HistoryTracker {
         localHistory.logTermStart();
         if (!unloggedPeers.isEmpty() && pipeline.isOpenBatchLogged()) {
             dependencyLog.logChanges(unloggedPeers, peersByShardId.values());
+            if (pipeline.getEntryLimits().clusterVersion().getAsInt() >= ClusterVersions.V3) {
+                unloggedPeers.forEach(PeerHistory::logSharedTerm);
+            }
             unloggedPeers.forEach(PeerHistory::markLogged);
             unloggedPeers.clear();
         }

@@ -87,21 +87,25 @@ final class LocalHistory {
     }
 
     /**
-     * Returns at most the first ID that this shard lacks of the history through lostPosition. That exceeds
+     * Returns at most the first ID that this shard lacks of the history through lostPosition, on which peerShardId depends. That exceeds
      * lostPosition.lastId if that ID is of an earlier term, and this shard has it.
      */
-    long findFirstLostId(HistoryPosition lostPosition) {
+    long findFirstLostId(HistoryPosition lostPosition, int peerShardId) {
         HistoryPosition sameTermEnd = table.readPosition(RowKind.TERM_END, lostPosition.term());
         if (lostPosition.isInSameTerm(sameTermEnd)) {
             return sameTermEnd.lastId() + 1;
         }
 
+        // After a restore, the peer accepts no term. The IDs alone cannot show that if the lost terms had fast clocks.
+        HistoryPosition sharedTerm = table.readPosition(RowKind.SHARED_TERM, peerShardId);
+        long maxKeptTerm = sharedTerm.equals(HistoryPosition.NONE) ? Long.MAX_VALUE : sharedTerm.term();
         long keptLastId = 0;
         for (HistoryPosition termEnd : table.listTermEnds()) {
             // A term that began after a restore is no ancestor of lostPosition, and has higher counters.
             HistoryPosition start = table.readPosition(RowKind.TERM_START, termEnd.term());
             boolean hasEarlierStart = start.isInSameTerm(termEnd) && precedesId(start.lastId(), lostPosition.lastId());
             if (termEnd.term() < lostPosition.term()
+                    && termEnd.term() <= maxKeptTerm
                     && (hasEarlierStart || precedesId(termEnd.lastId(), lostPosition.lastId()))) {
                 keptLastId = termEnd.lastId();
             }
@@ -111,6 +115,10 @@ final class LocalHistory {
 
     private static boolean precedesId(long id, long otherId) {
         return id < otherId && IdEpochs.getCounter(id) < IdEpochs.getCounter(otherId);
+    }
+
+    void logSharedTerm(int peerShardId) {
+        table.writePosition(RowKind.SHARED_TERM, peerShardId, termStart);
     }
 
     /** Adds this term's start to the first logged batch that can have allocated an ID. */

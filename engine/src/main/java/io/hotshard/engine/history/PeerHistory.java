@@ -46,6 +46,7 @@ public final class PeerHistory implements DependencyLog.Peer {
     private boolean isDependencyLogged = true;
     private HistoryPosition confirmedDependency = NONE;
     private boolean hasAcceptedFrame;
+    private boolean isSharedTermLogged;
     private boolean hasConflict;
 
     /** A deposed leader lacks its successor's history too, so only the commit of a conflict proves a loss. */
@@ -163,6 +164,14 @@ public final class PeerHistory implements DependencyLog.Peer {
         return acceptedLoss;
     }
 
+    /** Requires an accepted frame, whose dependency has shown that this term continues the history that the peer knows. */
+    void logSharedTerm() {
+        if (!isSharedTermLogged) {
+            isSharedTermLogged = true;
+            localHistory.logSharedTerm(peerShardId);
+        }
+    }
+
     void markLogged() {
         isDependencyLogged = true;
     }
@@ -192,7 +201,7 @@ public final class PeerHistory implements DependencyLog.Peer {
         if (acceptedLoss != null && acceptedLoss.lastId() == lostPosition.lastId()) {
             return;
         }
-        long firstLostId = localHistory.findFirstLostId(lostPosition);
+        long firstLostId = localHistory.findFirstLostId(lostPosition, peerShardId);
         // A peer that has received no message from the lost history depends only on its term.
         if (firstLostId <= lostPosition.lastId()) {
             acceptedLoss =
