@@ -7,6 +7,7 @@
 **Cause.** Only the command ran the library check. `init` and `local start` omitted it too.
 
 **Fix.** A node runs the same check before it proposes a jar that the cluster has not had, and exits with code 78. `init` and `local start` run it on `--application`.
+A refusal during the start had exited with 1, also for an incompatible schema.
 A rollback and a restore install a jar that has already run, and need no second confirmation.
 
 **Cost.** `init` and `local start` need `--allow-missing-classes` for a jar that lacks optional dependencies.
