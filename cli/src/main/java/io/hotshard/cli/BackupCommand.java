@@ -8,7 +8,10 @@ import io.hotshard.cluster.backup.BackupManifest;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.BackupWriter;
 import io.hotshard.cluster.backup.IsolationList;
+import io.hotshard.cluster.backup.PauseAttachment;
 import io.hotshard.cluster.backup.TaskRunner;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeTracker;
 import io.hotshard.server.backup.BackupDirectory;
@@ -87,9 +90,12 @@ final class BackupCommand extends BaseCommand {
                         progress)) {
             writer.copyShards();
             ClusterFile cluster = nodes.getClusterFile();
+            // A resume can follow a rollback, so the pauses must not be newer than the application.
+            ClusterState state = new AdminClient(cluster).getClusterState();
             Map<String, Attachment> attachments =
                     new TreeMap<>(ApplicationArchive.fetchFiles(cluster).attachmentsByName());
-            List<String> partitions = IsolationList.formatEntries(new AdminClient(cluster).getClusterState());
+            List<String> partitions = IsolationList.formatEntries(state);
+            attachments.put(PauseAttachment.NAME, PauseAttachment.createAttachment(PausedFunctions.readNames(state)));
             attachments.put(IsolationArchive.ATTACHMENT_NAME, IsolationArchive.createAttachment(partitions));
             BackupManifest manifest = writer.finishBackup(attachments);
             getOutput().println("Backed up " + progress.summarizeBackup(manifest) + ".");

@@ -1,5 +1,8 @@
 package io.hotshard.cli;
 
+import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.controller.Command.EndIsolation;
 import io.hotshard.cluster.controller.Command.Isolate;
 import io.hotshard.cluster.controller.Command.IsolatePartitions;
@@ -10,6 +13,7 @@ import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.backup.HttpBackupEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,16 +81,37 @@ final class IsolateCommand extends ClusterCommand {
             throw new IllegalArgumentException(
                     "--dry-run, --force and --node-capacity need PARTITION=RATE, and exclude --undo");
         }
-        AdminClient admin = new AdminClient(readClusterFile());
+        ClusterFile cluster = readClusterFile();
+        AdminClient admin = new AdminClient(cluster);
+        // The list that has announced a sale can also end it.
+        List<String> partitions =
+                arguments.stream().map(IsolateCommand::removeRate).toList();
+        checkKinds(cluster, admin, partitions);
         if (hasRates && !undo) {
             isolateWithRates(
                     admin, arguments.stream().map(IsolateCommand::parseRate).toList());
         } else {
-            // The list that has announced a sale can also end it.
-            movePartitions(
-                    admin, arguments.stream().map(IsolateCommand::removeRate).toList());
+            movePartitions(admin, partitions);
         }
         return SUCCESS;
+    }
+
+    /** An isolation that precedes a restore has a kind of the backup's application, or a misspelled one that must be undone. */
+    private void checkKinds(ClusterFile cluster, AdminClient admin, List<String> partitions) throws IOException {
+        ClusterState state = admin.getClusterState();
+        List<String> newPartitions = partitions.stream()
+                .filter(partition -> state.findIsolatingShard(Isolation.hashPartition(partition)) == null)
+                .toList();
+        try {
+            admin.requireKnownKinds(newPartitions);
+        } catch (IllegalArgumentException e) {
+            if (!Restorer.isClusterEmpty(new HttpBackupEnvironment(cluster), BackupOptions.DEFAULT)) {
+                throw e;
+            }
+            getErrorOutput()
+                    .println("Warning: " + e.getMessage()
+                            + ". The cluster is empty, so a restore can still add that kind.");
+        }
     }
 
     /** A quoted partition ID can contain an equals sign. */
@@ -116,7 +141,6 @@ final class IsolateCommand extends ClusterCommand {
     }
 
     private void movePartitions(AdminClient admin, List<String> partitions) throws IOException {
-        admin.requireKnownKinds(partitions);
         List<Long> earlierMoveIds =
                 streamRefusals(admin).map(MoveRefusal::moveId).toList();
         long version = 0;

@@ -31,6 +31,7 @@ final class ProgressPrinter implements Progress {
         String verb = switch (step) {
             case COPYING -> "Copying";
             case VERIFYING -> "Verifying";
+            case MEASURING -> "Measuring";
             case LOADING -> "Loading";
         };
         output.printf(Locale.ROOT, "%s: %d%%, %,.1f MB%n", verb, (int) Math.min(100, 100 * fraction), byteCount / 1e6);

@@ -3,6 +3,7 @@ package io.hotshard.cli;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.cluster.backup.PauseAttachment;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.backup.TaskRunner;
@@ -13,11 +14,13 @@ import io.hotshard.server.backup.IsolationArchive;
 import io.hotshard.server.backup.ParallelTaskRunner;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.ApplicationArchive;
+import io.hotshard.server.deploy.FunctionPauser;
 import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,11 +54,25 @@ final class RestoreCommand extends ClusterCommand {
         Backup backup = openBackup(directory, progress, loadedSlice);
         ApplicationArchive application = new ApplicationArchive(backup);
         Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
+        if (restorer.isEmptySlice(loadedSlice)) {
+            getOutput().println("Slice " + loadedSlice + " has no shard of the backup, so nothing was loaded.");
+            return SUCCESS;
+        }
         if (loadedSlice.index() == 0) {
             application.checkCluster(cluster);
             restorer.createShards(IsolationArchive.readPartitions(backup), getErrorOutput()::println);
         }
-        TaskRunner.Task<Backup> preparation = _ -> application.installApplication(cluster, getErrorOutput()::println);
+        TaskRunner.Task<Backup> preparation = _ -> {
+            application.installApplication(cluster, getErrorOutput()::println);
+            Set<String> pausedNames = PauseAttachment.readFunctionNames(backup);
+            if (!pausedNames.isEmpty()) {
+                restorer.requireUnfinishedRestore();
+                for (String name : pausedNames) new FunctionPauser(cluster).pauseFunction(name);
+                getErrorOutput()
+                        .println("Paused the functions " + pausedNames
+                                + ", as in the backup; see 'hotshard function resume'");
+            }
+        };
         if (slice == null) {
             restorer.restoreCluster(preparation, progress);
         } else {

@@ -142,6 +142,35 @@ final class BackupCommandTest {
     }
 
     @Test
+    void keepsPauseOfBackupAndIsolationOfItsPartitionKind() throws Exception {
+        Path backup = directory.resolve("backup");
+        String increment = "call increment {\"homeId\":1,\"otherId\":2}";
+        try (TestCluster _ = startCluster("source", 1, Transport.PLAINTEXT, CounterJar.BASE.buildJar(directory));
+                TestCluster target = startCluster("target", 3, Transport.PLAINTEXT, null)) {
+            runCommand(0, "source", increment);
+            runCommand(0, "source", "function pause increment");
+            runCommand(0, "source", "backup --directory " + backup);
+            assertTrue(runCommand(0, "target", "isolate counter:1").contains("Warning: partition kind"));
+            runCommand(0, "target", "isolate conuter:1");
+
+            String restore = "restore --directory " + backup;
+            assertTrue(runCommand(0, "target", restore + " --slice 0/2").contains("Restored"));
+            assertTrue(runCommand(0, "target", restore + " --slice 1/2").contains("nothing was loaded"));
+
+            assertTrue(new AdminClient(target.file)
+                    .getClusterState()
+                    .getOwner(Isolation.hashPartition("counter:1"))
+                    .isIsolatedByOperator());
+            assertFailure("partition kind", "target", "isolate conuter:2");
+            runCommand(0, "target", "isolate --undo conuter:1");
+            assertFailure("FUNCTION_PAUSED", "target", increment);
+            runCommand(0, "target", "function resume increment");
+            runCommand(0, "target", increment);
+            assertTrue(runCommand(0, "target", "call getCounter {\"id\":2}").contains("\"count\":2"));
+        }
+    }
+
+    @Test
     void restoresApplicationWithEarlierVersionAndLargestResult() throws Exception {
         CounterJar first = CounterJar.BASE
                 .replaceCode("public record Selection", "public record Text(String text) {} public record Selection")

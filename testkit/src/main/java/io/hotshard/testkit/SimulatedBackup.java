@@ -38,8 +38,11 @@ record SimulatedBackup(long startNs, MemoryFileSystem files, Backup backup, int 
             return;
         }
         for (int index = 0; index < sliceCount; index++) {
-            new Restorer(environment, backup, options)
-                    .restoreSlice(new Slice(index, sliceCount), _ -> {}, Progress.NONE);
+            Restorer restorer = new Restorer(environment, backup, options);
+            if (restorer.restoreSlice(new Slice(index, sliceCount), _ -> {}, Progress.NONE)
+                    .isEmpty()) {
+                return;
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,6 +41,23 @@ final class SimulatedBackupEnvironment implements BackupEnvironment {
     @Override
     public ClusterState fetchState() {
         return cluster.getLatestState();
+    }
+
+    @Override
+    public List<NodeMemory> fetchNodeMemories() {
+        return cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .map(node -> new NodeMemory(
+                        node.getNodeId(),
+                        cluster.getOptions()
+                                .createNodeOptions(node.getNodeId(), cluster.getLatestState())
+                                .controlOptions()
+                                .rowMemoryBytes(),
+                        node.getHosts().stream()
+                                .map(ReplicaHost::findStatus)
+                                .filter(Objects::nonNull)
+                                .toList()))
+                .toList();
     }
 
     @Override

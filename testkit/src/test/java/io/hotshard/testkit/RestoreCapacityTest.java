@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.DELETE;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.Preconditions.requireState;
@@ -12,15 +13,20 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.RowMemoryBudget;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.Counter;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup's rows are near the memory limits. */
 final class RestoreCapacityTest {
@@ -76,16 +82,49 @@ final class RestoreCapacityTest {
         assertEquals(314, target.cluster.getRequests().exportTable(COUNTERS).size());
     }
 
+    /** The first half of the rows is in the scan, and the second half is inserted after it. */
+    @ParameterizedTest(name = "deletesRows={0}")
+    @ValueSource(booleans = {true, false})
+    void needsNoMemoryForValuesThatTheChangesRemove(boolean deletesRows) throws IOException {
+        long partitionId = partitionIds[0];
+        fillPartition(partitionId, ROWS_PER_PARTITION / 2);
+        source.checkConvergence();
+        SimulatedBackup backup = new ScriptedCommand(source.cluster, (_, shardId, request) -> {
+                    if (request instanceof GetBarrier && shardId == HOME) {
+                        fillPartition(partitionId, ROWS_PER_PARTITION);
+                        for (int key = 1; key < ROWS_PER_PARTITION; key++) {
+                            Command command = new Command(partitionId, List.of(new CounterId(partitionId, key)), "");
+                            source.cluster.getRequests().executeRequest(deletesRows ? DELETE : INCREMENT, command);
+                        }
+                    }
+                })
+                .takeBackup();
+        limitTargetMemory(ROW_MEMORY_BYTES / 8);
+
+        new ScriptedCommand(target.cluster, Interceptor.NONE).restoreBackup(backup);
+
+        Set<Counter> expectedRows = Set.copyOf(source.cluster.getRequests().exportTable(COUNTERS));
+        assertEquals(deletesRows ? 1 : ROWS_PER_PARTITION, expectedRows.size());
+        assertEquals(expectedRows, Set.copyOf(target.cluster.getRequests().exportTable(COUNTERS)));
+        assertEquals(expectedRows, Set.of(backup.exportTable(COUNTERS).toArray()));
+    }
+
     @Test
     void failsAtOnceIfNodesLackMemory() {
         fillPartition(partitionIds[0], ROWS_PER_PARTITION);
-        target.getHosts(HOME)
-                .forEach(host -> host.deliverInput(
-                        replica -> replica.joinMemoryBudget(new RowMemoryBudget(ROW_MEMORY_BYTES / 4))));
+        limitTargetMemory(ROW_MEMORY_BYTES / 4);
 
         IOException error = assertThrows(IOException.class, this::restoreBackup);
 
         assertTrue(error.getMessage().startsWith("the backup does not fit in this cluster"), error.getMessage());
+    }
+
+    private void limitTargetMemory(long memoryBytes) {
+        for (int shardId : List.of(HOME, OWNER, THIRD)) {
+            target.getHosts(shardId)
+                    .forEach(host ->
+                            host.deliverInput(replica -> replica.joinMemoryBudget(new RowMemoryBudget(memoryBytes))));
+        }
     }
 
     private void restoreBackup() throws IOException {

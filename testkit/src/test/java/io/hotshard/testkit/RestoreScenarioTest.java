@@ -23,9 +23,12 @@ import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
 import io.hotshard.cluster.backup.BackupMessage.MoveRange;
+import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Progress;
+import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.Counter;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
@@ -88,6 +91,79 @@ final class RestoreScenarioTest {
                 ErrorCode.REQUEST_EXPIRED,
                 sendAgain(expiredCall, target).awaitError().code());
         assertRefused("already has the data of this backup", () -> restoreInto(target));
+    }
+
+    @Test
+    void refusesEverySliceOnceTheClusterHasServed() throws IOException {
+        restoreInto(target);
+        assertRestored(target);
+
+        for (Slice slice : List.of(new Slice(0, 2), new Slice(1, 2))) {
+            assertRefused("already has the data of this backup", () -> restoreSlice(slice));
+        }
+    }
+
+    @Test
+    void loadsShardAgainThatHasLostItsChunksBetweenAttempts() throws IOException {
+        target.checkConvergence();
+        List<DataLossCluster.Backup> emptyCopies = target.getHosts(OWNER).stream()
+                .map(DataLossCluster.Backup::copyReplica)
+                .toList();
+        restoreUntil(target, FinishRestore.class::isInstance);
+        for (DataLossCluster.Backup copy : emptyCopies) {
+            copy.host().closeReplica();
+            copy.host().getFiles().restoreFiles(copy.files());
+        }
+        emptyCopies.forEach(copy -> copy.host().openReplica());
+
+        restoreInto(target);
+
+        assertRestored(target);
+    }
+
+    /** Release 0.4.0 uses the backup's own ID, and sends the unmerged changes. */
+    @Test
+    void continuesRestoreOfEarlierReleaseUnderItsId() throws IOException {
+        long backupId = backup.backup().getManifest().backupId();
+        new ScriptedCommand(target.cluster, Interceptor.NONE)
+                .sendRequest(target.getLeader(HOME).findStatus().nodeId(), HOME, new BeginRestore(backupId));
+
+        new ScriptedCommand(target.cluster, (_, _, request) -> {
+                    if (request instanceof LoadChunk chunk) {
+                        assertEquals(backupId, chunk.backupId());
+                    }
+                })
+                .restoreBackup(backup);
+
+        assertRestored(target);
+    }
+
+    @ParameterizedTest(name = "movesRangeFirst={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsResultsAfterTheRetentionOfTheEmptyClusterWasRaised(boolean movesRangeFirst) throws IOException {
+        try (Scenario later = Scenario.startWithWallOffset(RETENTION_MS, 10 * RETENTION_MS)) {
+            if (movesRangeFirst) {
+                ShardRange range =
+                        later.getLeader(HOME).findStatus().ranges().owned().getFirst();
+                later.getLeader(HOME).deliverInput(replica -> assertTrue(replica.startMove(range.withShardId(THIRD))));
+                later.checkConvergence();
+            }
+            for (int shardId : List.of(HOME, OWNER, THIRD)) {
+                later.getHosts(shardId)
+                        .forEach(host -> host.deliverInput(replica -> replica.updateOptions(
+                                Scenario.createShardOptions(100 * RETENTION_MS, 1L << 30, 1L << 30))));
+            }
+
+            restoreInto(later);
+
+            assertEquals(List.of(1L, 1L), sendAgain(storedCall, later).awaitCounts());
+            later.cluster.restartAfterPowerLoss();
+            later.cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+            assertEquals(List.of(1L, 1L), sendAgain(storedCall, later).awaitCounts());
+            assertEquals(
+                    ErrorCode.REQUEST_EXPIRED,
+                    sendAgain(expiredCall, later).awaitError().code());
+        }
     }
 
     @Test
@@ -247,6 +323,11 @@ final class RestoreScenarioTest {
 
     private void restoreInto(Scenario scenario) throws IOException {
         new ScriptedCommand(scenario.cluster, Interceptor.NONE).restoreBackup(backup);
+    }
+
+    private void restoreSlice(Slice slice) throws IOException {
+        new Restorer(new ScriptedCommand(target.cluster, Interceptor.NONE), backup.backup(), BackupOptions.DEFAULT)
+                .restoreSlice(slice, _ -> {}, Progress.NONE);
     }
 
     /** Kills the command before it sends the first request that meets condition. */

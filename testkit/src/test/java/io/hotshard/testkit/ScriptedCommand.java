@@ -54,6 +54,11 @@ record ScriptedCommand(BackupEnvironment environment, Interceptor interceptor) i
     }
 
     @Override
+    public List<NodeMemory> fetchNodeMemories() throws IOException {
+        return environment.fetchNodeMemories();
+    }
+
+    @Override
     public long submitCommand(Command command) throws IOException {
         return environment.submitCommand(command);
     }

@@ -5,6 +5,7 @@ import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.BackupManifest;
 import io.hotshard.cluster.backup.BackupPublisher;
+import io.hotshard.cluster.backup.PauseAttachment;
 import io.hotshard.cluster.backup.ShardImage;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.engine.batch.BatchCounters;
@@ -71,6 +72,7 @@ public final class ArchiveCut implements AutoCloseable {
                     .max()
                     .orElse(0);
             Map<String, Attachment> attachments = new TreeMap<>(extraAttachments);
+            attachments.put(PauseAttachment.NAME, PauseAttachment.createAttachment(view.listPausedFunctions(timeMs)));
             for (ArchivedFile file : view.findApplication(version, timeMs).files()) {
                 attachments.put(file.attachmentName(), () -> objects.readContent(file.objectName()));
             }

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The last objects of all slices, and the times that they can restore. */
@@ -121,6 +123,14 @@ final class ArchiveView {
 
     List<String> getIsolatedPartitions() {
         return heads.getFirst().catalog().isolatedPartitions();
+    }
+
+    Set<String> listPausedFunctions(long timeMs) {
+        return heads.stream()
+                .flatMap(head -> head.catalog().pauses().stream())
+                .filter(pause -> pause.startMs() <= timeMs && timeMs <= pause.endMs())
+                .map(StreamCatalog.Pause::functionName)
+                .collect(Collectors.toSet());
     }
 
     /** Returns times whose cuts certainly have another application. The deploy times of an earlier numbering are lost. */

@@ -11,6 +11,7 @@ import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
+import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RateLimitedLog;
@@ -74,12 +75,14 @@ public final class ArchiveWorker implements AutoCloseable {
     private final ObjectScrubber scrubber;
     private final StreamWriter writer;
     private final ApplicationArchiver applications;
+    private final PauseHistory pauses;
     private long sequence;
     private long checkpointSequence;
     private long lastRoundNs;
     private volatile boolean isBusy = true;
     private boolean isPruningDue;
     private volatile StoredLog stored;
+    private volatile long archivedTimeMs;
     private volatile boolean hasUnlistedShards;
     private volatile @Nullable ShardCountProof shardCountProof;
 
@@ -110,6 +113,9 @@ public final class ArchiveWorker implements AutoCloseable {
         if (head != null) {
             resumeChains(head);
         }
+        archivedTimeMs = tailsByShardId.isEmpty() ? 0 : computeArchivedTimeMs();
+        pauses = new PauseHistory(storedCatalog.pauses(), archivedTimeMs);
+        recordPauses(archivedTimeMs);
         stored = new StoredLog(sequence - 1, checkpointSequence, storedCatalog, sequence);
         scrubber = new ObjectScrubber(stream, damage, resources.baseEnvironment(), () -> stored);
     }
@@ -137,7 +143,9 @@ public final class ArchiveWorker implements AutoCloseable {
     /** Learns of new shards and moved replicas. */
     public void refreshDirectory() throws IOException {
         Long barrierTimeMs = hasUnlistedShards ? findBarrierTimeMs() : null;
+        long earliestMs = archivedTimeMs;
         logClient.refreshState();
+        recordPauses(earliestMs);
         baseClient.setState(logClient.getState());
         shardCountProof = barrierTimeMs == null
                 ? null
@@ -178,7 +186,15 @@ public final class ArchiveWorker implements AutoCloseable {
                 .map(range -> new Moment(range.shardId(), Long.MIN_VALUE))
                 .toList();
         return new StreamCatalog(
-                directory.getShardCount(), 0, List.of(), firstUses, List.of(), List.of(), List.of(), List.of());
+                directory.getShardCount(),
+                0,
+                List.of(),
+                firstUses,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     private void resumeChains(ArchiveStream.Head head) throws IOException {
@@ -198,6 +214,20 @@ public final class ArchiveWorker implements AutoCloseable {
             LogObject object = stream.readHeader(sequence);
             resources.logEnvironment().runTasks(listAllTails(), tail -> tail.replayObject(object));
         }
+    }
+
+    /** The state of logClient must have been read after the shards' time earliestMs. */
+    private void recordPauses(long earliestMs) {
+        pauses.recordReading(
+                PausedFunctions.readNames(logClient.getState()),
+                earliestMs,
+                resources.wallTimeMs().getAsLong());
+    }
+
+    private long computeArchivedTimeMs() {
+        return tailsByShardId.values().stream()
+                .mapToLong(ChainTail::getThroughMs)
+                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
     }
 
     private List<ChainTail> listAllTails() {
@@ -430,7 +460,8 @@ public final class ArchiveWorker implements AutoCloseable {
             backfills.removePrunedTails();
             isPruningDue = false;
         }
-        StreamCatalog nextCatalog = catalog.createCatalog(IsolationList.formatEntries(logClient.getState()));
+        StreamCatalog nextCatalog =
+                catalog.createCatalog(IsolationList.formatEntries(logClient.getState()), pauses.listPauses());
         boolean isCheckpoint = isCheckpointDue || !hasWritten || !nextCatalog.equals(stored.catalog());
         checkpointSequence = isCheckpoint ? sequence : checkpointSequence;
         LogObject.Builder object = new LogObject.Builder(stream.objects(), stream.getLogName(sequence));
@@ -448,6 +479,7 @@ public final class ArchiveWorker implements AutoCloseable {
                 requests.stream().mapToLong(BaseCopier.Request::startSequence).reduce(sequence + 1, Math::min);
         stored = new StoredLog(sequence++, checkpointSequence, nextCatalog, minPendingSequence);
         hasWritten = true;
+        archivedTimeMs = computeArchivedTimeMs();
         listAllTails().forEach(ChainTail::markWritten);
         for (ChainTail tail : endedTails) {
             tailsByShardId.remove(tail.getShardId());
@@ -467,15 +499,13 @@ public final class ArchiveWorker implements AutoCloseable {
             pruneCatalog(pruned, last.checkpointSequence());
             isPruningDue = true;
             stream.deleteUnusedObjects(
-                    pruned.createCatalog(List.of()), last.minPendingSequence(), resources.logEnvironment());
+                    pruned.createCatalog(List.of(), List.of()), last.minPendingSequence(), resources.logEnvironment());
         }
     }
 
     /** The retention period ends at the slice's last restorable time, so neither an outage nor one wrong clock shortens it. */
     private void pruneCatalog(CatalogEditor editor, long minPendingSequence) {
-        long endMs = tailsByShardId.values().stream()
-                .mapToLong(ChainTail::getThroughMs)
-                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+        long endMs = computeArchivedTimeMs();
         if (endMs > options.retentionMs()) {
             editor.pruneChains(endMs - options.retentionMs(), minPendingSequence);
         }

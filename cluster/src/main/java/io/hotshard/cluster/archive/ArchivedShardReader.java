@@ -13,13 +13,13 @@ import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** Reads one shard of an {@link ArchiveReference} as the batches of a backup, which are the same each time. */
 public final class ArchivedShardReader {
@@ -29,7 +29,22 @@ public final class ArchivedShardReader {
     private static final int PREFETCH_BYTES = 16 << 20;
     private static final int FULL_BATCH_BYTES = 512 * 1024;
 
-    private record FetchedPart(LogObject object, ShardPart part, List<LogEntry> entries) {}
+    /** All shards of a process share one heap, and a part needs about three times its size while it is decoded. */
+    private static final int MAX_FETCHED_KIB =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 1024, 1, Integer.MAX_VALUE);
+
+    private static final Semaphore FETCHED_KIB_PERMITS = new Semaphore(MAX_FETCHED_KIB);
+
+    private record PartHeader(LogObject object, ShardPart part) {
+        long getSizeBytes() {
+            return part.entries() == null ? 0 : part.entries().length();
+        }
+    }
+
+    @FunctionalInterface
+    private interface Fetcher<T> {
+        T fetchValue(int index) throws IOException;
+    }
 
     private final ArchiveStream stream;
     private final ArchiveReference.Shard shard;
@@ -92,7 +107,7 @@ public final class ArchivedShardReader {
         }
         long index = shard.baseIndex();
         long sequence = shard.checkpointSequence() + 1;
-        int prefetchCount = 1;
+        List<PartHeader> headers = List.of();
         while (index < shard.lastIndex()) {
             if (sequence > shard.lastSequence()) {
                 throw stream.objects()
@@ -100,41 +115,69 @@ public final class ArchivedShardReader {
                                 stream.getLogName(shard.lastSequence()),
                                 "shardId=" + shard.shardId() + " ends before index=" + shard.lastIndex());
             }
-            long fetchedBytes = 1;
-            for (FetchedPart fetched :
-                    fetchParts(sequence, Math.min(sequence + prefetchCount - 1, shard.lastSequence()))) {
-                sequence++;
-                fetchedBytes += fetched.entries().stream()
-                        .mapToLong(entry -> entry.payload().length)
-                        .sum();
-                for (LogEntry entry : fetched.object().selectEntries(fetched.part(), fetched.entries(), index)) {
-                    index = entry.index();
-                    if (index <= shard.lastIndex() && Replica.isBatch(entry)) {
-                        consumer.run(entry.payload());
+            if (headers.isEmpty()) {
+                headers = fetchHeaders(sequence);
+            }
+            List<PartHeader> group = selectGroup(headers);
+            long groupBytes = group.stream().mapToLong(PartHeader::getSizeBytes).sum();
+            int permitCount = Math.clamp(groupBytes / 1024, 0, MAX_FETCHED_KIB);
+            FETCHED_KIB_PERMITS.acquireUninterruptibly(permitCount);
+            try {
+                List<List<LogEntry>> entryLists = fetchIntactPrefix(
+                        group.size(),
+                        partIndex -> group.get(partIndex)
+                                .object()
+                                .readAllEntries(group.get(partIndex).part()));
+                for (int partIndex = 0; partIndex < entryLists.size(); partIndex++) {
+                    PartHeader header = group.get(partIndex);
+                    for (LogEntry entry :
+                            header.object().selectEntries(header.part(), entryLists.get(partIndex), index)) {
+                        index = entry.index();
+                        if (index <= shard.lastIndex() && Replica.isBatch(entry)) {
+                            consumer.run(entry.payload());
+                        }
                     }
                 }
+                sequence += entryLists.size();
+                headers = headers.subList(entryLists.size(), headers.size());
+            } finally {
+                FETCHED_KIB_PERMITS.release(permitCount);
             }
-            prefetchCount = Math.clamp((long) prefetchCount * PREFETCH_BYTES / fetchedBytes, 1, MAX_PREFETCH_COUNT);
         }
     }
 
-    /** Ends before a damaged object other than the first, since the cut may not need that. */
-    private Collection<FetchedPart> fetchParts(long firstSequence, long lastSequence) throws IOException {
-        NavigableMap<Long, FetchedPart> partsBySequence = new ConcurrentSkipListMap<>();
-        AtomicLong endSequence = new AtomicLong(lastSequence + 1);
-        runner.runTasks(
-                LongStream.rangeClosed(firstSequence, lastSequence).boxed().toList(), sequence -> {
-                    try {
-                        LogObject object = stream.readHeader(sequence);
-                        ShardPart part = object.getPart(shard.shardId(), shard.chainId());
-                        partsBySequence.put(sequence, new FetchedPart(object, part, object.readAllEntries(part)));
-                    } catch (DamagedObjectException e) {
-                        if (sequence == firstSequence) {
-                            throw e;
-                        }
-                        endSequence.accumulateAndGet(sequence, Math::min);
-                    }
+    private List<PartHeader> fetchHeaders(long firstSequence) throws IOException {
+        return fetchIntactPrefix(
+                (int) Math.min(MAX_PREFETCH_COUNT, shard.lastSequence() - firstSequence + 1), index -> {
+                    LogObject object = stream.readHeader(firstSequence + index);
+                    return new PartHeader(object, object.getPart(shard.shardId(), shard.chainId()));
                 });
-        return partsBySequence.headMap(endSequence.get()).values();
+    }
+
+    /** Returns the first header, and those that follow it within PREFETCH_BYTES. */
+    private static List<PartHeader> selectGroup(List<PartHeader> headers) {
+        int count = 1;
+        long sizeBytes = headers.getFirst().getSizeBytes();
+        while (count < headers.size() && sizeBytes + headers.get(count).getSizeBytes() <= PREFETCH_BYTES) {
+            sizeBytes += headers.get(count++).getSizeBytes();
+        }
+        return headers.subList(0, count);
+    }
+
+    /** Ends before a damaged object other than the first, since the cut may not need that. */
+    private <T> List<T> fetchIntactPrefix(int count, Fetcher<T> fetcher) throws IOException {
+        NavigableMap<Integer, T> valuesByIndex = new ConcurrentSkipListMap<>();
+        AtomicInteger endIndex = new AtomicInteger(count);
+        runner.runTasks(IntStream.range(0, count).boxed().toList(), index -> {
+            try {
+                valuesByIndex.put(index, fetcher.fetchValue(index));
+            } catch (DamagedObjectException e) {
+                if (index == 0) {
+                    throw e;
+                }
+                endIndex.accumulateAndGet(index, Math::min);
+            }
+        });
+        return List.copyOf(valuesByIndex.headMap(endIndex.get()).values());
     }
 }

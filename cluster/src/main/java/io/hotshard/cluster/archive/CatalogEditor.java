@@ -41,7 +41,7 @@ final class CatalogEditor {
         return moments.collect(Collectors.toMap(Moment::key, Moment::timeMs, Math::min, ConcurrentSkipListMap::new));
     }
 
-    StreamCatalog createCatalog(List<String> isolatedPartitions) {
+    StreamCatalog createCatalog(List<String> isolatedPartitions, List<StreamCatalog.Pause> pauses) {
         return new StreamCatalog(
                 initialShardCount,
                 firstSequence,
@@ -50,7 +50,8 @@ final class CatalogEditor {
                 listMoments(abandonedMsByShardId),
                 listMoments(deployMsByVersion),
                 List.copyOf(applications),
-                isolatedPartitions);
+                isolatedPartitions,
+                pauses);
     }
 
     void recordUses(Collection<Integer> shardIds, long timeMs) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param abandonments by shard ID, when the shard was found to have no replicas
  * @param deploys by version of the application, the time of its first batch in this slice, or UNKNOWN_TIME if it was first seen in a base
  * @param isolatedPartitions the entries of an {@link io.hotshard.cluster.backup.IsolationList}
+ * @param pauses empty if release 0.4.0, which ignores them, has written the catalog
  */
 record StreamCatalog(
         int initialShardCount,
@@ -23,14 +24,18 @@ record StreamCatalog(
         List<Moment> abandonments,
         List<Moment> deploys,
         List<ArchivedApplication> applications,
-        List<String> isolatedPartitions) {
+        List<String> isolatedPartitions,
+        List<Pause> pauses) {
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
     static final StreamCatalog EMPTY =
-            new StreamCatalog(0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            new StreamCatalog(0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     record Moment(long key, long timeMs) {}
+
+    /** The function can have been paused at any time from startMs through endMs. */
+    record Pause(String functionName, long startMs, long endMs) {}
 
     /**
      * One shard's log without a gap, and the bases to which it applies.

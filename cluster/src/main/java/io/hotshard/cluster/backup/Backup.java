@@ -1,6 +1,7 @@
 package io.hotshard.cluster.backup;
 
 import io.hotshard.api.Table;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.cluster.archive.ArchiveReference;
 import io.hotshard.cluster.archive.ArchivedShardReader;
 import io.hotshard.cluster.archive.ObjectStore;
@@ -8,6 +9,7 @@ import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectRouter;
+import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,10 @@ public final class Backup {
         return manifest;
     }
 
+    public boolean hasAttachment(String name) {
+        return manifest.attachments().stream().anyMatch(file -> file.name().equals(name));
+    }
+
     public byte[] readAttachment(String name) throws IOException {
         for (FileEntry file : manifest.attachments()) {
             if (file.name().equals(name)) {
@@ -77,11 +84,41 @@ public final class Backup {
     /** Passes consumer each row of table that shard owns at the cut, in no particular order. */
     public <R extends Record> void exportShard(ShardFiles shard, Table<R> table, Consumer<? super R> consumer)
             throws IOException {
-        try (TableMerge<R> merge = new TableMerge<>(table, consumer)) {
-            EffectRouter filter = (hash, tableId) -> tableId == table.getId() && isOwner(shard, hash) ? merge : null;
-            readChanges(shard, batch -> BatchFormat.applyBatch(batch, filter));
-            merge.endChanges();
-            readScan(shard, batch -> BatchFormat.applyBatch(batch, filter));
+        ByteReader reader = new ByteReader();
+        RowSink decoder =
+                (partitionHash, _, firstKey, secondKey, value, offset, length) -> consumer.accept(table.getRowCodec()
+                        .decodeRow(
+                                table.getPartitionKind().getPartitionId(partitionHash),
+                                firstKey,
+                                secondKey,
+                                reader.wrap(value, offset, length)));
+        readMergedShard(shard, tableId -> tableId == table.getId(), decoder, _ -> {});
+    }
+
+    /**
+     * Passes output the state that shard owns at the cut, in the same order each time.
+     *
+     * @param tableFilter gets {@link EffectRouter#RESULT} for a request result
+     * @param afterEffects runs after at most a batch of effects, with the number of bytes by which the reading has advanced
+     */
+    void readMergedShard(
+            ShardFiles shard, IntPredicate tableFilter, EffectSink output, TaskRunner.Task<Integer> afterEffects)
+            throws IOException {
+        try (ChangeMerge merge = new ChangeMerge(output)) {
+            EffectRouter filter = (hash, tableId) -> tableFilter.test(tableId) && isOwner(shard, hash) ? merge : null;
+            TaskRunner.Task<byte[]> firstReader = batch -> {
+                BatchFormat.applyBatch(batch, filter);
+                afterEffects.run(batch.length);
+            };
+            readChanges(shard, firstReader);
+            merge.beginScan();
+            readScan(shard, firstReader);
+            if (merge.endScan(afterEffects)) {
+                readChanges(shard, batch -> {
+                    BatchFormat.applyBatch(batch, filter);
+                    afterEffects.run(0);
+                });
+            }
         }
     }
 

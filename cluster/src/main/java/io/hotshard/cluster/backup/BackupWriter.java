@@ -1,17 +1,19 @@
 package io.hotshard.cluster.backup;
 
-import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,12 +67,14 @@ public final class BackupWriter implements AutoCloseable {
     /** Returns once the cut is made. It includes every transaction that was acknowledged before this call. */
     public void copyShards() throws IOException {
         Set<Integer> shardIds = new TreeSet<>();
-        client.getDirectory().getRangeMap().getRanges().forEach(range -> shardIds.add(range.shardId()));
+        addOwners(shardIds);
         while (true) {
             runRound(shardIds);
-            if (copiesByShardId.values().stream().allMatch(BackupWriter::isReadyForCut) && cut.advanceCopies()) {
+            if (!dropAbandonedShards(shardIds)
+                    && copiesByShardId.values().stream().allMatch(BackupWriter::isReadyForCut)
+                    && cut.advanceCopies()) {
                 if (!shardIds.addAll(cut.getRequiredShardIds().stream()
-                        .filter(shardId -> !isAbandoned(shardId))
+                        .filter(shardId -> !client.isAbandoned(shardId))
                         .toList())) {
                     return;
                 }
@@ -93,11 +97,38 @@ public final class BackupWriter implements AutoCloseable {
         environment.runTasks(copiesByShardId.values(), ShardCopy::closeSession);
     }
 
+    private void addOwners(Set<Integer> shardIds) {
+        client.getDirectory().getRangeMap().getRanges().forEach(range -> shardIds.add(range.shardId()));
+    }
+
+    /** Returns whether shardIds had any. They then also get the shards that have taken over the ranges. */
+    private boolean dropAbandonedShards(Set<Integer> shardIds) throws IOException {
+        List<Integer> abandonedShardIds =
+                shardIds.stream().filter(client::isAbandoned).toList();
+        if (abandonedShardIds.isEmpty()) {
+            return false;
+        }
+        addOwners(shardIds);
+        for (int shardId : abandonedShardIds) {
+            shardIds.remove(shardId);
+            sources.endScan(shardId);
+            ShardCopy copy = copiesByShardId.remove(shardId);
+            if (copy != null) {
+                copy.getImage().close();
+                ShardImage.deleteFiles(files, shardId);
+            }
+        }
+        return true;
+    }
+
     private void runRound(Set<Integer> shardIds) throws IOException {
         long startNs = environment.getMonotonicNs();
         AtomicLong changeBytes = new AtomicLong();
         environment.runTasks(shardIds, shardId -> {
             ShardCopy copy = getOrStartCopy(shardId);
+            if (copy == null) {
+                return;
+            }
             long startChangeBytes = copy.getImage().getChangeBytes();
             continueScan(copy);
             followLog(copy, startNs + ROUND_NS);
@@ -112,7 +143,8 @@ public final class BackupWriter implements AutoCloseable {
                         / Math.max(1, sumOverCopies(ShardCopy::getExpectedRowCount)));
     }
 
-    private ShardCopy getOrStartCopy(int shardId) throws IOException {
+    /** Returns null once the shard is abandoned. */
+    private @Nullable ShardCopy getOrStartCopy(int shardId) throws IOException {
         ShardCopy previous = copiesByShardId.get(shardId);
         if (previous != null && previous.getFailure() == null) {
             return previous;
@@ -124,17 +156,25 @@ public final class BackupWriter implements AutoCloseable {
             }
             environment.sleepFor(ShardClient.RETRY_DELAY_NS);
         }
-        ShardCopy copy = client.retryUntilTimeout("shardId=" + shardId, () -> {
-            int nodeId = sources.selectSource(shardId, previous == null ? Frames.NO_NODE : previous.getNodeId());
-            return new ShardCopy(
-                    environment,
-                    client,
-                    name -> new BatchFile(files, name),
-                    shardId,
-                    nodeId,
-                    lastSessionId.incrementAndGet(),
-                    options.chunkBytes());
-        });
+        ShardCopy copy = client.<Optional<ShardCopy>>retryUntilTimeout("shardId=" + shardId, () -> {
+                    if (client.isAbandoned(shardId)) {
+                        return Optional.empty();
+                    }
+                    int nodeId =
+                            sources.selectSource(shardId, previous == null ? Frames.NO_NODE : previous.getNodeId());
+                    return Optional.of(new ShardCopy(
+                            environment,
+                            client,
+                            name -> new BatchFile(files, name),
+                            shardId,
+                            nodeId,
+                            lastSessionId.incrementAndGet(),
+                            options.chunkBytes()));
+                })
+                .orElse(null);
+        if (copy == null) {
+            return null;
+        }
         copiesByShardId.put(shardId, copy);
         if (previous != null) {
             LOGGER.warn(
@@ -184,13 +224,6 @@ public final class BackupWriter implements AutoCloseable {
             environment.sleepFor(PACED_LOG_INTERVAL_NS);
             copy.copyCommittedLog();
         }
-    }
-
-    /** Other shards can depend on an abandoned shard, but it has no range and no loan. */
-    private boolean isAbandoned(int shardId) {
-        Directory directory = client.getDirectory();
-        return shardId < directory.getShardCount()
-                && directory.getReplicaNodeIds(shardId).isEmpty();
     }
 
     private long sumOverCopies(ToLongFunction<ShardCopy> figure) {

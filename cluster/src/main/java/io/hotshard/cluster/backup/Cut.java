@@ -38,12 +38,19 @@ final class Cut {
         this.copies = copies;
     }
 
-    /** Returns false if a copy has failed. Otherwise, the cut is consistent if it has {@link #getRequiredShardIds}. */
+    /**
+     * Returns false if a copy has failed, or its shard is abandoned. Otherwise, the cut is consistent if it has
+     * {@link #getRequiredShardIds}.
+     */
     boolean advanceCopies() throws IOException {
+        barriersByShardId.clear();
         environment.runTasks(
                 copies,
-                copy -> barriersByShardId.put(
-                        copy.getShardId(), client.askLeader(copy.getShardId(), new GetBarrier(), Barrier.class)));
+                copy -> client.askLeaderUnlessAbandoned(copy.getShardId(), new GetBarrier(), Barrier.class)
+                        .ifPresent(barrier -> barriersByShardId.put(copy.getShardId(), barrier)));
+        if (barriersByShardId.size() < copies.size()) {
+            return false;
+        }
         environment.runTasks(
                 copies,
                 copy -> copy.copyLogUntil(

@@ -15,7 +15,7 @@ import io.hotshard.storage.files.BlockChecksum;
  * </pre>
  */
 public final class Envelope {
-    /** Also the version of {@link BatchFile}, and of the way in which {@link RestoreStream} divides it into chunks. */
+    /** Also the version of {@link BatchFile}. */
     private static final int VERSION = 3;
 
     private static final int FIRST_VERSION = 1;

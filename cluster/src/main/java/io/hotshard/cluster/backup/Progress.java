@@ -11,6 +11,7 @@ public interface Progress {
     enum Step {
         COPYING,
         VERIFYING,
+        MEASURING,
         LOADING
     }
 

@@ -77,14 +77,14 @@ final class RestoreLayout {
         return bytesByNodeId;
     }
 
-    /** Returns, by source shard ID, the next moves from ranges toward this layout, or none if it does not apply. */
-    Map<Integer, ShardRange> planMoves(ClusterState state, List<ShardRange> ranges) {
+    /** Returns, by source shard ID, the next moves from ranges toward those of {@link #planOwners}. */
+    Map<Integer, ShardRange> planMoves(ClusterState state, RangeMap ranges, List<ShardRange> fittedRanges) {
         Map<Integer, ShardRange> movesBySourceShardId = new HashMap<>();
-        if (countMissingGeneralShards(state) != 0) {
+        if (countMissingGeneralShards(state) != 0 && fittedRanges.isEmpty()) {
             return movesBySourceShardId;
         }
-        List<ShardRange> plannedRanges = planOwners(state).getRanges();
-        for (ShardRange range : ranges) {
+        List<ShardRange> plannedRanges = planOwners(state, ranges, fittedRanges).getRanges();
+        for (ShardRange range : ranges.getRanges()) {
             plannedRanges.stream()
                     .filter(planned -> planned.shardId() != range.shardId() && planned.overlapsAny(List.of(range)))
                     .findFirst()
@@ -98,8 +98,26 @@ final class RestoreLayout {
         return movesBySourceShardId;
     }
 
-    /** A partition without a dedicated shard joins the preceding range. The isolations of state take precedence. */
-    private RangeMap planOwners(ClusterState state) {
+    /**
+     * Returns this layout, or presentRanges if it does not apply. The result of a {@link RangeFitter} takes precedence, and the
+     * isolations of state over that.
+     */
+    RangeMap planOwners(ClusterState state, RangeMap presentRanges, List<ShardRange> fittedRanges) {
+        RangeMap planned = countMissingGeneralShards(state) == 0 ? mapOwners(state) : presentRanges;
+        for (ShardRange range : fittedRanges) {
+            planned = planned.withRange(range);
+        }
+        for (ShardRecord shard : state.getDataShards()) {
+            for (Isolation isolation : shard.isolations()) {
+                long hash = isolation.getHash();
+                planned = planned.withRange(new ShardRange(hash, hash, shard.shardId()));
+            }
+        }
+        return planned;
+    }
+
+    /** A partition without a dedicated shard joins the preceding range. */
+    private RangeMap mapOwners(ClusterState state) {
         Map<Integer, Integer> shardIdsByBackupShardId = mapShards(state);
         RangeMap planned = RangeMap.UNASSIGNED;
         int precedingShardId = listGeneralShardIds(state).getFirst();
@@ -108,12 +126,6 @@ final class RestoreLayout {
             planned = planned.withRange(range.withShardId(shardId));
             if (generalShardIds.contains(range.shardId())) {
                 precedingShardId = shardId;
-            }
-        }
-        for (ShardRecord shard : state.getDataShards()) {
-            for (Isolation isolation : shard.isolations()) {
-                long hash = isolation.getHash();
-                planned = planned.withRange(new ShardRange(hash, hash, shard.shardId()));
             }
         }
         return planned;

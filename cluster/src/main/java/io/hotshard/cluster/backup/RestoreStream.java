@@ -33,14 +33,15 @@ final class RestoreStream {
         }
 
         void closeChunk() {
-            long backupId = backup.getManifest().backupId();
-            unsentChunks.add(
-                    new Chunk(shardId, new LoadChunk(backupId, source.shardId(), nextSequence++, effects.takeBatch())));
+            unsentChunks.add(new Chunk(
+                    shardId,
+                    new LoadChunk(restoreId.getValue(), source.shardId(), nextSequence++, effects.takeBatch())));
         }
     }
 
     private final ShardClient client;
     private final Backup backup;
+    private final RestoreId restoreId;
     private final ShardFiles source;
     private final RangeMap newOwners;
     private final int chunkBytes;
@@ -48,9 +49,16 @@ final class RestoreStream {
     private final IntFunction<Destination> destinationFactory = Destination::new;
     private final ArrayDeque<Chunk> unsentChunks = new ArrayDeque<>();
 
-    RestoreStream(ShardClient client, Backup backup, ShardFiles source, RangeMap newOwners, int chunkBytes) {
+    RestoreStream(
+            ShardClient client,
+            Backup backup,
+            RestoreId restoreId,
+            ShardFiles source,
+            RangeMap newOwners,
+            int chunkBytes) {
         this.client = client;
         this.backup = backup;
+        this.restoreId = restoreId;
         this.source = source;
         this.newOwners = newOwners;
         this.chunkBytes = chunkBytes;
@@ -59,14 +67,23 @@ final class RestoreStream {
     /** Returns once all chunks have committed. counter receives the bytes that have been handled. */
     void loadShard(LongConsumer counter) throws IOException {
         EffectSink chunks = new HomeRecordRestorer((partitionHash, _) -> openChunk(partitionHash));
-        EffectRouter router = (partitionHash, _) -> backup.isOwner(source, partitionHash) ? chunks : null;
-        TaskRunner.Task<byte[]> loader = batch -> {
-            BatchFormat.applyBatch(batch, router);
+        TaskRunner.Task<Integer> sender = byteCount -> {
             sendChunks();
-            counter.accept(batch.length);
+            if (byteCount > 0) {
+                counter.accept(byteCount);
+            }
         };
-        backup.readScan(source, loader);
-        backup.readChanges(source, loader);
+        if (restoreId.mergesChanges()) {
+            backup.readMergedShard(source, _ -> true, chunks, sender);
+        } else {
+            EffectRouter router = (partitionHash, _) -> backup.isOwner(source, partitionHash) ? chunks : null;
+            TaskRunner.Task<byte[]> loader = batch -> {
+                BatchFormat.applyBatch(batch, router);
+                sender.run(batch.length);
+            };
+            backup.readScan(source, loader);
+            backup.readChanges(source, loader);
+        }
         destinationsByShardId.values().forEach(Destination::closeChunk);
         sendChunks();
     }

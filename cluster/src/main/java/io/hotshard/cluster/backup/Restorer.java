@@ -10,6 +10,7 @@ import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
 import io.hotshard.cluster.backup.BackupMessage.MoveRange;
 import io.hotshard.cluster.backup.BackupMessage.PinRanges;
 import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.engine.move.RestoreStatus.Phase;
@@ -18,10 +19,8 @@ import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.Slice;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -45,11 +44,11 @@ public final class Restorer {
 
     private final BackupEnvironment environment;
     private final Backup backup;
-    private final long backupId;
     private final BackupOptions options;
     private final ShardClient client;
     private final RestoreLayout layout;
-    private final Map<Integer, RestoreStatus> statusesByShardId = new ConcurrentSkipListMap<>();
+    private Map<Integer, RestoreStatus> statusesByShardId = Map.of();
+    private RestoreId restoreId;
 
     public Restorer(BackupEnvironment environment, Backup backup, BackupOptions options) throws IOException {
         long lastId = backup.getManifest().counters().lastId();
@@ -59,10 +58,18 @@ public final class Restorer {
         }
         this.environment = environment;
         this.backup = backup;
-        this.backupId = backup.getManifest().backupId();
+        this.restoreId = new RestoreId(backup.getManifest().backupId(), true);
         this.options = options;
         this.client = new ShardClient(environment, options.timeoutNs());
         this.layout = new RestoreLayout(backup.getManifest());
+    }
+
+    /** Returns whether no shard has data, or has begun to load any, so that a restore can still bring another application. */
+    public static boolean isClusterEmpty(BackupEnvironment environment, BackupOptions options) throws IOException {
+        return askAllShards(environment, new ShardClient(environment, options.timeoutNs()), new GetRestoreStatus())
+                .values()
+                .stream()
+                .allMatch(status -> status.phase() != Phase.HAS_DATA && !status.hasChunks());
     }
 
     /** Returns whether every shard has finished a restore of this backup. */
@@ -93,36 +100,38 @@ public final class Restorer {
         }
     }
 
+    /** Returns whether slice has nothing to do. Other slices can then finish the restore before it starts. */
+    public boolean isEmptySlice(Slice slice) {
+        return slice.index() > 0 && backup.getManifest().listShards(slice).isEmpty();
+    }
+
     /** Runs preparation once the cluster is known to be empty and serves nothing, and before any data is loaded. */
     public void restoreCluster(TaskRunner.Task<Backup> preparation, Progress progress) throws IOException {
-        if (isRestored()) {
-            throw new IOException("the cluster is not empty: it already has the data of this backup");
-        }
         restoreSlice(Slice.ALL, preparation, progress);
     }
 
     /**
      * Loads the backup's shards of slice. Slice 0 prepares the cluster as {@link #restoreCluster} does, and the others wait
      * for that. Returns the backup's shards that other slices have yet to load. If there are none, the cluster serves.
+     * Throws if the restore had finished before this call, since the cluster can have other data by now.
      */
     public List<Integer> restoreSlice(Slice slice, TaskRunner.Task<Backup> preparation, Progress progress)
             throws IOException {
+        if (isRestored()) {
+            throw new IOException("the cluster is not empty: it already has the data of this backup");
+        }
         if (slice.index() > 0) {
             waitForPreparation(slice);
-        } else {
-            askAllShards(new GetRestoreStatus());
         }
         // A shard resumes only after all have been loaded.
-        boolean needsLoading = !hasShardInPhase(Phase.RESTORED) && beginRestore();
+        boolean needsLoading = !hasShardInPhase(Phase.RESTORED) && beginRestore(progress);
         try {
             if (needsLoading && slice.index() == 0) {
                 preparation.run(backup);
             }
             List<Integer> pendingShardIds = needsLoading ? loadShards(slice, progress) : List.of();
             if (pendingShardIds.isEmpty()) {
-                BackupManifest manifest = backup.getManifest();
-                askAllShards(new FinishRestore(
-                        backupId, manifest.counters(), manifest.timeBounds(), manifest.getLastScheduledCallId()));
+                finishRestore();
             }
             return pendingShardIds;
         } catch (AlreadyLoadedException e) {
@@ -156,31 +165,61 @@ public final class Restorer {
             return List.of();
         }
         BackupManifest manifest = backup.getManifest();
-        int coordinatorShardId = Collections.min(statusesByShardId.keySet());
-        List<Integer> completedShardIds = Objects.requireNonNull(statusesByShardId.get(coordinatorShardId))
-                .completedSourceShardIds();
+        List<Integer> ownerShardIds =
+                owners.getRanges().stream().map(ShardRange::shardId).distinct().toList();
+        List<ShardFiles> pendingSources = listPendingSources(ownerShardIds);
         LongConsumer counter = progress.createCounter(Progress.Step.LOADING, manifest.getShardBytes(slice));
         environment.runTasks(manifest.listShards(slice), shard -> {
-            if (completedShardIds.contains(shard.shardId())) {
-                counter.accept(manifest.getShardBytes(shard));
+            if (pendingSources.contains(shard)) {
+                new RestoreStream(client, backup, restoreId, shard, owners, options.chunkBytes()).loadShard(counter);
+                for (int shardId : ownerShardIds) {
+                    client.askLeader(
+                            shardId, new CompleteSource(restoreId.getValue(), shard.shardId()), RestoreReply.class);
+                }
             } else {
-                new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter);
-                client.askLeader(coordinatorShardId, new CompleteSource(backupId, shard.shardId()), RestoreReply.class);
+                counter.accept(manifest.getShardBytes(shard));
             }
         });
-        RestoreStatus status = client.askLeader(coordinatorShardId, new GetRestoreStatus(), RestoreReply.class)
-                .status();
-        return manifest.shards().stream()
-                .map(ShardFiles::shardId)
-                .filter(shardId -> !status.completedSourceShardIds().contains(shardId))
+        askAllShards(new GetRestoreStatus());
+        List<Integer> pendingShardIds = hasShardInPhase(Phase.RESTORED)
+                ? List.of()
+                : listPendingSources(ownerShardIds).stream()
+                        .map(ShardFiles::shardId)
+                        .toList();
+        if (pendingShardIds.stream().anyMatch(slice::containsShard)) {
+            throw new IOException("a shard has lost what it had loaded from the backup's shardIds=" + pendingShardIds);
+        }
+        return pendingShardIds;
+    }
+
+    /** Each owner logs the completion of a source itself, so one that loses its files is loaded again. */
+    private List<ShardFiles> listPendingSources(List<Integer> ownerShardIds) {
+        return backup.getManifest().shards().stream()
+                .filter(source -> !ownerShardIds.stream()
+                        .map(statusesByShardId::get)
+                        .allMatch(status -> status != null
+                                && status.completedSourceShardIds().contains(source.shardId())))
                 .toList();
+    }
+
+    /** Another command can have begun the restore on a shard that was created since this one read the directory. */
+    private void finishRestore() throws IOException {
+        BackupManifest manifest = backup.getManifest();
+        FinishRestore request = new FinishRestore(
+                restoreId.getValue(), manifest.counters(), manifest.timeBounds(), manifest.getLastScheduledCallId());
+        int askedShardCount;
+        do {
+            askedShardCount = client.getDirectory().getShardCount();
+            askAllShards(request);
+            client.refreshState();
+        } while (client.getDirectory().getShardCount() > askedShardCount);
     }
 
     /** Returns the ranges of the loading shards, once no concurrent restore can move them any more. */
     private RangeMap pinRanges() throws IOException {
         return client.retryUntilTimeout("the cluster", () -> {
             client.refreshState();
-            askAllShards(new PinRanges(backupId));
+            askAllShards(new PinRanges(restoreId.getValue()));
             RangeMap ranges = collectLoadingRanges();
             boolean isPinned = ranges.getRangesOfShard(Frames.NO_SHARD).isEmpty()
                     && statusesByShardId.values().stream()
@@ -193,10 +232,11 @@ public final class Restorer {
     }
 
     /** Returns false if a concurrent restore has loaded all shards. */
-    private boolean beginRestore() throws IOException {
+    private boolean beginRestore(Progress progress) throws IOException {
         requireEmptyCluster();
+        List<ShardRange> fittedRanges = hasPinnedShard() ? List.of() : fitRanges(progress);
         client.retryUntilTimeout("the cluster", () -> {
-            askAllShards(new BeginRestore(backupId));
+            askAllShards(new BeginRestore(restoreId.getValue()));
             RangeMap ranges = collectLoadingRanges();
             if (!findOccupiedShardIds().isEmpty()) {
                 return ranges;
@@ -206,7 +246,7 @@ public final class Restorer {
                     || !ranges.getRangesOfShard(Frames.NO_SHARD).isEmpty()) {
                 throw new IOException("ranges are moving or rows are lent; stop the cluster's clients");
             }
-            if (startLayoutMoves(ranges.getRanges())) {
+            if (startLayoutMoves(ranges, fittedRanges)) {
                 throw new IOException("the shards are taking the ranges of the backup");
             }
             return ranges;
@@ -218,15 +258,23 @@ public final class Restorer {
         return true;
     }
 
+    private List<ShardRange> fitRanges(Progress progress) throws IOException {
+        ClusterState state = client.getState();
+        RangeMap planned = layout.planOwners(state, state.getDirectory().getRangeMap(), List.of());
+        return new RangeFitter(state, planned, environment.fetchNodeMemories())
+                .fitRanges(backup, environment, progress);
+    }
+
     /** Returns whether any range has yet to move. */
-    private boolean startLayoutMoves(List<ShardRange> ranges) throws IOException {
-        if (statusesByShardId.values().stream().anyMatch(RestoreStatus::hasChunks)) {
+    private boolean startLayoutMoves(RangeMap ranges, List<ShardRange> fittedRanges) throws IOException {
+        if (hasPinnedShard()) {
             return false;
         }
-        Map<Integer, ShardRange> moves = layout.planMoves(client.getState(), ranges);
+        Map<Integer, ShardRange> moves = layout.planMoves(client.getState(), ranges, fittedRanges);
         environment.runTasks(
                 moves.entrySet(),
-                move -> client.askLeader(move.getKey(), new MoveRange(backupId, move.getValue()), RestoreReply.class));
+                move -> client.askLeader(
+                        move.getKey(), new MoveRange(restoreId.getValue(), move.getValue()), RestoreReply.class));
         return !moves.isEmpty();
     }
 
@@ -236,22 +284,32 @@ public final class Restorer {
             return;
         }
         boolean isLoadingOther = statusesByShardId.values().stream()
-                .anyMatch(status -> status.phase() == Phase.LOADING && status.backupId() != backupId);
-        askAllShards(new CancelRestore(backupId));
+                .anyMatch(status -> status.phase() == Phase.LOADING && status.backupId() != restoreId.getValue());
+        askAllShards(new CancelRestore(restoreId.getValue()));
         throw new IOException("the cluster is not empty: shardIds=" + shardIds
                 + (isLoadingOther ? " have an unfinished restore of another backup" : " have data")
                 + "; restore into a new cluster");
     }
 
-    private void askAllShards(LeaderRequest request) throws IOException {
+    private static Map<Integer, RestoreStatus> askAllShards(
+            BackupEnvironment environment, ShardClient client, LeaderRequest request) throws IOException {
         List<Integer> shardIds = IntStream.range(0, client.getDirectory().getShardCount())
                 .boxed()
                 .toList();
-        statusesByShardId.clear();
+        Map<Integer, RestoreStatus> statuses = new ConcurrentSkipListMap<>();
         environment.runTasks(
                 shardIds,
                 shardId -> client.askLeaderUnlessAbandoned(shardId, request, RestoreReply.class)
-                        .ifPresent(reply -> statusesByShardId.put(shardId, reply.status())));
+                        .ifPresent(reply -> statuses.put(shardId, reply.status())));
+        return statuses;
+    }
+
+    private void askAllShards(LeaderRequest request) throws IOException {
+        statusesByShardId = askAllShards(environment, client, request);
+        long backupId = restoreId.backupId();
+        if (statusesByShardId.values().stream().anyMatch(status -> status.backupId() == backupId)) {
+            restoreId = new RestoreId(backupId, false);
+        }
     }
 
     private RangeMap collectLoadingRanges() {
@@ -271,6 +329,10 @@ public final class Restorer {
                 .toList();
     }
 
+    private boolean hasPinnedShard() {
+        return statusesByShardId.values().stream().anyMatch(RestoreStatus::hasChunks);
+    }
+
     private boolean hasEmptyShard() {
         return statusesByShardId.values().stream().anyMatch(status -> status.phase() == Phase.EMPTY);
     }
@@ -280,6 +342,6 @@ public final class Restorer {
     }
 
     private boolean isInPhase(RestoreStatus status, Phase phase) {
-        return status.phase() == phase && status.backupId() == backupId;
+        return status.phase() == phase && status.backupId() == restoreId.getValue();
     }
 }

@@ -66,6 +66,13 @@ public final class ShardClient {
         return shardId < current.getShardCount() ? current.getReplicaNodeIds(shardId) : List.of();
     }
 
+    /** Other shards can depend on an abandoned shard, but it has no range and no loan. */
+    boolean isAbandoned(int shardId) {
+        Directory current = getDirectory();
+        return shardId < current.getShardCount()
+                && current.getReplicaNodeIds(shardId).isEmpty();
+    }
+
     <R extends BackupMessage> R askReplica(int nodeId, int shardId, BackupMessage request, Class<R> replyType)
             throws IOException {
         return castReply(nodeId, environment.sendRequest(nodeId, shardId, request), replyType);
@@ -81,7 +88,7 @@ public final class ShardClient {
             int shardId, LeaderRequest request, Class<R> replyType) throws IOException {
         return retryUntilTimeout(
                 "shardId=" + shardId,
-                () -> getReplicaNodeIds(shardId).isEmpty()
+                () -> isAbandoned(shardId)
                         ? Optional.empty()
                         : Optional.of(askReplicasInTurn(shardId, request, replyType)));
     }

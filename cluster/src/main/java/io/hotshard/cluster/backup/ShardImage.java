@@ -38,8 +38,8 @@ public final class ShardImage implements AutoCloseable {
 
     ShardImage(BatchOutput.Factory outputs, int shardId, LogPosition startPosition) {
         this.shardId = shardId;
-        this.scanFile = outputs.createOutput("shard-" + shardId + ".scan");
-        this.changeFile = outputs.createOutput("shard-" + shardId + ".changes");
+        this.scanFile = outputs.createOutput(getScanName(shardId));
+        this.changeFile = outputs.createOutput(getChangesName(shardId));
         this.position = startPosition;
     }
 
@@ -48,6 +48,19 @@ public final class ShardImage implements AutoCloseable {
         ShardImage image = new ShardImage(name -> new BatchFile(files, name), shardId, new LogPosition(0, 0));
         systemBatches.forEach(batch -> BatchFormat.applyBatch(batch, image.systemSink));
         return image;
+    }
+
+    static void deleteFiles(FileSystem files, int shardId) throws IOException {
+        files.deleteDurablyIfExists(getScanName(shardId));
+        files.deleteDurablyIfExists(getChangesName(shardId));
+    }
+
+    private static String getScanName(int shardId) {
+        return "shard-" + shardId + ".scan";
+    }
+
+    private static String getChangesName(int shardId) {
+        return "shard-" + shardId + ".changes";
     }
 
     int getShardId() {

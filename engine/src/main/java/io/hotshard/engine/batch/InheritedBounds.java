@@ -121,6 +121,15 @@ final class InheritedBounds {
         }
     }
 
+    /** Lowers the floors of all entries to the shard's own. */
+    void lowerFloors() {
+        for (int index = 0; index < entries.size(); index++) {
+            TimeBounds bounds = entries.get(index).bounds();
+            long floorMs = Math.min(bounds.expiryFloorMs(), expiry.getFloorMs());
+            replaceBounds(index, new TimeBounds(bounds.timeMs(), floorMs, bounds.expiredTimestamps()));
+        }
+    }
+
     /** Drops the times and floors that are wrong by this shard's clocks, and the entries that its own values imply. */
     void updateEntries() {
         for (int index = entries.size() - 1; index >= 0; index--) {

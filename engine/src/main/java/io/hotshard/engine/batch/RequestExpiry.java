@@ -181,11 +181,8 @@ final class RequestExpiry {
         }
         long targetMs = time.getQuorumTimeMs() - retentionMs;
         if (time.isWrongFloor(floorMs)) {
-            expiredTimestamps = listExpiredTimestamps();
-            hasChanges = true;
             formerFloorMs = Math.max(formerFloorMs, floorMs);
-            floorMs = Math.max(targetMs, NO_FLOOR);
-            results.lowerExpiryFloor(floorMs);
+            lowerFloorToRetention();
         }
         long floorLimitMs = floorMs + MAX_FLOOR_SPEED * (monotonicMs - floorUpdatedMs);
         floorMs = Math.clamp(targetMs, floorMs, floorLimitMs);
@@ -201,6 +198,14 @@ final class RequestExpiry {
         maxJumpFloorMs = floorMs < targetMs && !results.hasResultsFrom(floorMs)
                 ? Math.min(targetMs, monotonicMs + termOffsetMs - retentionMs)
                 : NO_FLOOR;
+    }
+
+    /** Lowers the floor to what the present retention requires. The timestamps of deleted results stay expired. */
+    void lowerFloorToRetention() {
+        expiredTimestamps = listExpiredTimestamps();
+        hasChanges = true;
+        floorMs = Math.min(floorMs, Math.max(time.getQuorumTimeMs() - retentionMs, NO_FLOOR));
+        results.lowerExpiryFloor(floorMs);
     }
 
     /**

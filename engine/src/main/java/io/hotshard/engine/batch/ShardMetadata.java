@@ -367,6 +367,12 @@ public final class ShardMetadata {
         inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
     }
 
+    /** Precedes the loading of a backup, whose results can be older than a floor that a shorter retention has set. */
+    public void lowerFloorForRestore() {
+        expiry.lowerFloorToRetention();
+        inheritedBounds.lowerFloors();
+    }
+
     /** Must be told of every result that the shard stores. */
     void recordResult(long timestampMs) {
         expiry.recordResult(timestampMs);

@@ -82,7 +82,7 @@ public final class MoveTable {
     /** The latest moves that this shard has activated, newest first. */
     record Arrivals(List<StoredMoves.Arrival> arrivals) {}
 
-    /** The shards of that backup whose chunks have committed on all shards. One shard logs them for the cluster. */
+    /** The shards of that backup whose chunks have all committed on this shard. */
     record CompletedSources(List<Integer> shardIds) {}
 
     /** A record type's index is its row's first key. */

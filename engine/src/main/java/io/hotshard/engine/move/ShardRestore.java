@@ -56,9 +56,10 @@ public final class ShardRestore {
         }
     }
 
-    /** Prevents further moves, as a loaded chunk does. It has no effect until those in progress have ended. */
+    /** Prevents further moves, as a loaded chunk does. It has no effect until those in progress have ended, since each brings a floor. */
     public void pinRanges(long backupId) {
         if (new Restore(backupId, false, false).equals(readRestore()) && tryEndMoves()) {
+            context.metadata().lowerFloorForRestore();
             context.table().writeRecord(Restore.class, new Restore(backupId, true, false));
         }
     }
@@ -104,7 +105,7 @@ public final class ShardRestore {
         return true;
     }
 
-    /** Logs that all shards have committed their chunks from the backup's shard sourceShardId. */
+    /** Logs that this shard has committed its chunks from the backup's shard sourceShardId. */
     public void completeSource(long backupId, int sourceShardId) {
         if (isLoading(backupId)) {
             Set<Integer> shardIds = new TreeSet<>(readCompletedSourceShardIds());

@@ -178,7 +178,6 @@ public final class AdminClient {
     public ClusterState isolatePartitions(Command.IsolatePartitions command, Duration timeout) throws IOException {
         List<String> partitions =
                 command.partitions().stream().map(PartitionRate::partition).toList();
-        requireKnownKinds(partitions);
         if (command.dryRun()) {
             return runCommand(command, _ -> true, timeout);
         }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param release null from a release that does not report it, as are clusterVersions and settings
  * @param settings the values that node.json or the cluster gives, by key
  * @param cachedDirectoryVersion that of the state on the node's disk, or null from a release that does not report it
- * @param clusterId null from a release that does not report it
+ * @param clusterId null from a release that does not report it, as is rowMemoryBytes
  */
 public record NodeStatus(
         int nodeId,
@@ -44,7 +44,8 @@ public record NodeStatus(
         @Nullable ClusterVersions clusterVersions,
         @Nullable Map<String, Long> settings,
         @Nullable Long cachedDirectoryVersion,
-        @Nullable UUID clusterId) {
+        @Nullable UUID clusterId,
+        @Nullable Long rowMemoryBytes) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

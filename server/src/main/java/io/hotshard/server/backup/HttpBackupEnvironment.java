@@ -18,7 +18,9 @@ import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches a running cluster through the {@link BackupRoute} of its nodes. */
@@ -42,6 +44,15 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
     @Override
     public ClusterState fetchState() throws IOException {
         return statePoller == null ? admin.getClusterState() : statePoller.pollState();
+    }
+
+    @Override
+    public List<NodeMemory> fetchNodeMemories() {
+        return admin.surveyCluster().reportsByNodeId().values().stream()
+                .filter(report -> report.rowMemoryBytes() != null)
+                .map(report -> new NodeMemory(
+                        report.nodeId(), Objects.requireNonNull(report.rowMemoryBytes()), report.shards()))
+                .toList();
     }
 
     @Override

@@ -19,8 +19,7 @@ public final class IsolationArchive {
     }
 
     public static List<String> readPartitions(Backup backup) throws IOException {
-        if (backup.getManifest().attachments().stream()
-                .noneMatch(file -> file.name().equals(ATTACHMENT_NAME))) {
+        if (!backup.hasAttachment(ATTACHMENT_NAME)) {
             return List.of();
         }
         return new String(backup.readAttachment(ATTACHMENT_NAME), StandardCharsets.UTF_8)

@@ -364,7 +364,8 @@ public final class Node implements AutoCloseable {
                 peers.getProcess().getVersions(),
                 platform.getConfig().settings(),
                 runtime.getCachedVersion(),
-                config.cluster().id());
+                config.cluster().id(),
+                config.getSetting(Setting.ROW_MEMORY_BYTES));
     }
 
     /** Only a leader has followers. */

@@ -1,0 +1,100 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.Preconditions.requireState;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.backup.PauseAttachment;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.PausedFunctions;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.protocol.Slice;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A cut has the functions that were paused at its time. */
+final class ArchivePauseTest {
+    private static final Set<String> PAUSED_NAMES = Set.of(CounterApplication.INCREMENT.getName());
+
+    @AutoClose
+    private final ControlledCluster test = new ControlledCluster(3, 0);
+
+    private final SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
+
+    @Test
+    void recordsPauseThatBeginsWhileNoWorkerRuns() throws IOException {
+        long timeBeforeMs;
+        try (ArchiveWorker worker = startWorker()) {
+            archiveForSeconds(worker);
+            timeBeforeMs = archiveForSeconds(worker);
+        }
+        long pausedTimeMs = storePausedNames(PAUSED_NAMES);
+        test.cluster.runFor(10_000);
+        long timeAfterMs;
+        try (ArchiveWorker worker = startWorker()) {
+            archiveForSeconds(worker);
+            assertEquals(PAUSED_NAMES, readPausedNames(null));
+            storePausedNames(Set.of());
+            timeAfterMs = archiveForSeconds(worker);
+        }
+
+        assertEquals(Set.of(), readPausedNames(timeBeforeMs));
+        assertEquals(PAUSED_NAMES, readPausedNames(pausedTimeMs));
+        assertEquals(Set.of(), readPausedNames(timeAfterMs));
+    }
+
+    @Test
+    void recordsPauseThatBeginsBetweenTwoReadings() throws IOException {
+        try (ArchiveWorker worker = startWorker()) {
+            archiveForSeconds(worker);
+            long timeBeforeMs = archiveForSeconds(worker);
+            long pausedTimeMs = storePausedNames(PAUSED_NAMES);
+            archiveForSeconds(worker);
+
+            assertEquals(Set.of(), readPausedNames(timeBeforeMs));
+            assertEquals(PAUSED_NAMES, readPausedNames(pausedTimeMs));
+        }
+    }
+
+    /** Returns a time just after the change. */
+    private long storePausedNames(Set<String> names) {
+        SettingRecord setting = test.getState().findSetting(PausedFunctions.SETTING_NAME);
+        Command command = new Command.PutSetting(
+                PausedFunctions.SETTING_NAME,
+                PausedFunctions.encodeNames(names),
+                setting == null ? 0 : setting.version());
+        requireState(test.runCommand(0, command) == null, command + " failed");
+        test.waitForState(state -> PausedFunctions.readNames(state).equals(names), ControlledCluster.TIMEOUT_MS);
+        return test.cluster.getEvents().getWallTimeMs();
+    }
+
+    /** Returns a time that follows a reading of the directory, and precedes the end by several seconds. */
+    private long archiveForSeconds(ArchiveWorker worker) throws IOException {
+        worker.refreshDirectory();
+        long timeMs = test.cluster.getEvents().getWallTimeMs() + 1;
+        for (int count = 0; count < 6; count++) {
+            test.cluster.runFor(1_000);
+            worker.refreshDirectory();
+            worker.copyBases();
+            worker.archiveLog();
+        }
+        return timeMs;
+    }
+
+    private Set<String> readPausedNames(Long timeMs) throws IOException {
+        return PauseAttachment.readFunctionNames(archive.takeCut(timeMs, 0).backup());
+    }
+
+    private ArchiveWorker startWorker() throws IOException {
+        return archive.startWorker(
+                new ScriptedCommand(test.cluster, ScriptedCommand.Interceptor.NONE),
+                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
+                () -> new ApplicationSource.ApplicationFiles(Long.MAX_VALUE, Map.of()));
+    }
+}
