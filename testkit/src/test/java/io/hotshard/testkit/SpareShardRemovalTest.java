@@ -10,6 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -17,11 +20,14 @@ import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -51,6 +57,31 @@ final class SpareShardRemovalTest {
         assertEquals(RESERVED_NODE_IDS.subList(0, stoppedNodeCount), listRemovedNodeIds());
         test.waitUntilSettled();
         assertNotEquals(shardId, isolatePartition());
+    }
+
+    @Test
+    void archivesEveryTimeWhileTheNodesOfASpareShardAreStopped() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
+        try (ArchiveWorker worker = archive.startWorker(
+                new ScriptedCommand(test.cluster, ScriptedCommand.Interceptor.NONE),
+                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
+                () -> new ApplicationSource.ApplicationFiles(0, Map.of()))) {
+            runWorkerRounds(worker, 4);
+            endIsolation(shardId);
+            runWorkerRounds(worker, 4);
+
+            RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
+            long stoppedMs = test.events.getWallTimeMs() + 1_000;
+            runWorkerRounds(worker, 10);
+            assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
+            RESERVED_NODE_IDS.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
+            runWorkerRounds(worker, 2 * TIMEOUT_MS / 1_000);
+
+            requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+            assertEquals(1, archive.readStatus().restorableIntervals().size());
+            assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
+        }
     }
 
     @Test
@@ -151,6 +182,15 @@ final class SpareShardRemovalTest {
         ShardRecord shard = test.getState().getShard(shardId);
         requireState(shard.getDataNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
         return shardId;
+    }
+
+    private void runWorkerRounds(ArchiveWorker worker, int roundCount) throws IOException {
+        for (int count = 0; count < roundCount; count++) {
+            test.events.runFor(500);
+            worker.refreshDirectory();
+            worker.copyBases();
+            worker.archiveLog();
+        }
     }
 
     private int isolatePartition() {

@@ -11,6 +11,7 @@ import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.protocol.Directory;
@@ -56,8 +57,8 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
-    /** The directory had only shardCount shards after a leader had reached timeMs. */
-    private record ShardCountProof(int shardCount, long timeMs) {}
+    /** The worker fetched state at fetchedNs, after a leader had reached timeMs. */
+    private record DatedState(ClusterState state, long timeMs, long fetchedNs) {}
 
     private final Archive archive;
     private final Resources resources;
@@ -82,9 +83,9 @@ public final class ArchiveWorker implements AutoCloseable {
     private volatile boolean isBusy = true;
     private boolean isPruningDue;
     private volatile StoredLog stored;
+    private volatile boolean needsDatedState;
+    private volatile @Nullable DatedState datedState;
     private volatile long archivedTimeMs;
-    private volatile boolean hasUnlistedShards;
-    private volatile @Nullable ShardCountProof shardCountProof;
 
     /** Until then, another worker can be active. */
     private volatile boolean hasWritten;
@@ -122,6 +123,7 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Writes the next log object. Returns whether more entries are waiting. */
     public boolean archiveLog() throws IOException {
+        advanceSpareShards();
         for (int shardId = options.slice().index();
                 shardId < logClient.getDirectory().getShardCount();
                 shardId += options.slice().count()) {
@@ -142,14 +144,17 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Learns of new shards and moved replicas. */
     public void refreshDirectory() throws IOException {
-        Long barrierTimeMs = hasUnlistedShards ? findBarrierTimeMs() : null;
+        Long barrierTimeMs = needsDatedState ? findBarrierTimeMs() : null;
         long earliestMs = archivedTimeMs;
         logClient.refreshState();
         recordPauses(earliestMs);
         baseClient.setState(logClient.getState());
-        shardCountProof = barrierTimeMs == null
+        datedState = barrierTimeMs == null
                 ? null
-                : new ShardCountProof(logClient.getDirectory().getShardCount(), barrierTimeMs);
+                : new DatedState(
+                        logClient.getState(),
+                        barrierTimeMs,
+                        resources.logEnvironment().getMonotonicNs());
     }
 
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
@@ -238,7 +243,12 @@ public final class ArchiveWorker implements AutoCloseable {
     private void planShard(int shardId) {
         ChainTail tail = tailsByShardId.get(shardId);
         if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
-            catalog.recordAbandonment(shardId, resources.wallTimeMs().getAsLong());
+            long abandonedMs = tail != null
+                            && tail.getSpareProof()
+                                    .holdsAt(resources.logEnvironment().getMonotonicNs())
+                    ? tail.getThroughMs()
+                    : resources.wallTimeMs().getAsLong();
+            catalog.recordAbandonment(shardId, abandonedMs);
             endChains(shardId, "the shard was abandoned");
         } else if (tail == null && catalog.isNewShard(shardId)) {
             startEmptyChain(shardId, Long.MIN_VALUE);
@@ -258,10 +268,12 @@ public final class ArchiveWorker implements AutoCloseable {
                 .filter(shardId -> shardId >= shardCount
                         && shardId % options.slice().count() == options.slice().index())
                 .toList();
-        hasUnlistedShards = !shardIds.isEmpty();
-        ShardCountProof proof = shardCountProof;
+        needsDatedState = !shardIds.isEmpty()
+                || tailsByShardId.values().stream()
+                        .anyMatch(tail -> tail.getSpareProof().isPending());
+        DatedState proof = datedState;
         for (int shardId : shardIds) {
-            if (proof == null || shardId < proof.shardCount()) {
+            if (proof == null || shardId < proof.state().getDirectory().getShardCount()) {
                 continue;
             }
             ChainTail tail = tailsByShardId.get(shardId);
@@ -275,6 +287,16 @@ public final class ArchiveWorker implements AutoCloseable {
                 if (needsRenewal(tail)) {
                     addBase(shardId, createEmptyBase(proof.timeMs(), Math.max(checkpointSequence, tail.getChainId())));
                 }
+            }
+        }
+    }
+
+    /** No time waits for a shard without ranges whose nodes have stopped. */
+    private void advanceSpareShards() {
+        DatedState dated = datedState;
+        for (ChainTail tail : tailsByShardId.values()) {
+            if (dated != null && tail.getSpareProof().recordState(dated.state(), dated.fetchedNs())) {
+                tail.applyBarrierTime(Math.max(dated.timeMs(), tail.getThroughMs()));
             }
         }
     }

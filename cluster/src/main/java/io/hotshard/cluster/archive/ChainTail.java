@@ -41,6 +41,7 @@ final class ChainTail implements AutoCloseable {
     private final long chainId;
     private final CatalogEditor catalog;
     private final LogFetcher fetcher;
+    private final SpareShardProof spareProof;
     private final LongSupplier wallTimeMs;
     private final List<TimeReversal> timeReversals;
     private final RowStore systemRows = new OffHeapRowStore();
@@ -61,6 +62,7 @@ final class ChainTail implements AutoCloseable {
         this.shardId = start.shardId();
         this.chainId = start.chainId();
         this.catalog = catalog;
+        this.spareProof = new SpareShardProof(shardId);
         this.wallTimeMs = wallTimeMs;
         timeReversals = new ArrayList<>(catalog.getChain(shardId, chainId).timeReversals());
         BatchFormat.applyBatch(rowsBatch, new RowStoreSink(systemRows));
@@ -95,6 +97,10 @@ final class ChainTail implements AutoCloseable {
     /** Returns the throughMs of the last object that this worker has written, or 0. */
     long getArchivedTimeMs() {
         return archivedTimeMs;
+    }
+
+    SpareShardProof getSpareProof() {
+        return spareProof;
     }
 
     long getRetryTimeNs() {
@@ -160,6 +166,7 @@ final class ChainTail implements AutoCloseable {
         if (pendingBarrier != null && containsPosition(pendingBarrier.position())) {
             if (pendingBarrier.commitIndex() >= index) {
                 applyBarrierTime(pendingBarrier.timeMs());
+                spareProof.recordBarrier(pendingBarrier, fetcher.getMonotonicNs());
             }
             pendingBarrier = null;
         } else if (index > startIndex) {
@@ -261,6 +268,7 @@ final class ChainTail implements AutoCloseable {
     }
 
     private void applyBatch(SystemBatch batch) {
+        spareProof.recordBatch();
         BatchFormat.applyBatch(batch.effects(), new RowStoreSink(systemRows));
         BatchCounters next = batch.summary().getCounters();
         catalog.recordUses(batch.dependenciesByShardId().keySet(), next.timeMs());
