@@ -1,0 +1,77 @@
+# The change feed and loans
+
+## Problem
+
+The feed reads the owner's log. A transaction on borrowed rows commits in the borrower's log, and its rows reach the owner later, one by one. So a batch
+of the owner can end in a state that its partition never had: half of a transaction, or a receipt without the charge that was acknowledged before it.
+
+## The rule
+
+A partition is **settled** at the end of a batch if the owner then has no loan record for any of its rows, and no pending fence. **The feed withholds a
+partition's changes until the next batch at which it is settled, and delivers them as one commit, with that batch's `commitId` and time.** Only loans of the
+consumer's tables count. Other partitions do not wait. Usually the batch that applies a return also ends the loan, and nothing is withheld.
+
+**Why it is correct.** Let the leader close batch j at the instant t, with P settled. The claim is that the log through j has the writes to P of exactly the
+committed transactions that executed before t.
+
+1. A transaction of the owner is in the batch that was open when it executed.
+2. A borrower's transaction that executed before t held each of its rows under a loan that was granted before t. A loan is recorded in the batch that is open at its
+   grant, early or not. No record remains, so each row has returned, with the value that includes this transaction.
+3. A transaction that executes after t has a loan that is recorded after j, so none of its rows returns by j.
+4. Only a change of leader can lose the record of a loan that a committed transaction has used. The new leader's first batch logs a fence, and the batch that deletes the fence
+   restores the records. No partition is settled in between, so 2 holds.
+
+The order of execution is a serial order that respects acknowledgements. So each delivered commit ends in a state that P had at one instant, and those instants increase. The argument
+needs no clock, and does not depend on the borrower's term or on the form of a loan: an interval is a key of a loan record like any other.
+
+## Options
+
+The rejected ones were reasoned about and not built.
+
+| Option | Verdict |
+|---|---|
+| Return a partition's rows together | Whole transactions, in the wrong order. It also changes the hot leader's return path. |
+| Place a return at its grant | Wrong for a call that starts later and shares the row, and for one that reads another partition's later write. |
+| Timestamps in returns | Order by acknowledgement needs exact clocks. The hot leader would log every value of a shared row. |
+| Read the borrowers' outboxes | Merges 300 logs, and has the same problem of order. |
+| Lend whole partitions, or stop local writes during a loan | Cross-shard work would block the owner. |
+| The owner logs the withheld rows again when the partition settles | A new log format, entries without a bound, and twice the log for a hot partition with one lent row. |
+| A lagging cursor for each unsettled partition, or the open loans in the cursor | Cursors of hundreds of kilobytes while a borrower is down. Kafka stores one with each record. |
+| **The consumer withholds, and finds the loans in the log** | Chosen. No log format or link message changes, and a borrower does nothing new. |
+
+## Mechanism
+
+**Pages.** A replica adds each batch's changes of loan records and fences to the page, for the ranges that the batch advances. It stays stateless. The consumer (`ChangeConsumer`,
+which also runs behind the HTTP route) keeps the open loans and the withheld changes in memory.
+
+**Cursors.** A cursor keeps its position L for each range. If a partition is unsettled at L, the cursor also has an earlier **replay position** H, from before the oldest
+unsettled period began. A consumer that starts from it reads from H to L, drops what was released by L, and so rebuilds its memory. The replay is exact: it sees a subset of the
+loans, which includes every loan of a period that lasts until L. The replica checks both positions against its history. The cursor stays small, whatever the number of loans.
+It also keeps the tables whose loans count, since a consumer may omit tables later.
+
+**The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.
+Every change that was acknowledged before the request has been released by L, which is what `--exit-when-idle` needs, and a new feed starts between two transactions.
+
+**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key.
+
+**Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. A replay position never covers a range that has left the shard since.
+
+**Memory.** While a borrower is down, a busy partition's withheld changes have no bound. Above a limit the consumer discards them. When the partition settles, it replays
+from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A Java page has all of it.
+
+**Loans that always overlap.** A house wallet is lent again in the batch of its return, and would never settle. Without a clock, no cut through overlapping loans is known to respect
+acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends
+its rows only to older calls, as it does for a parked scan, until a batch has committed without a loan. That takes about one loan's duration. It gives up after 100 ms, a timeout that doubles, and
+does not try again while an overdue loan is open. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
+
+## Versions
+
+- Logs of any release have the loan records. In those of 0.4.0, overlapping loans have no gaps, so their commit can be large.
+- Replicas send loan changes only under cluster version 3, and only to a consumer that asks in a trailing field. So a cursor with a replay position, which is format 2, exists only after finalization.
+- A cursor of format 1 has no replay position. It continues without loss or repetition. One from 0.4.0 may already be within a transaction, and the loans that were open at it are unknown, so the rule holds from their return on.
+- A Java client of 0.4.0 gets the pages that it got before, but the later `Present`. HTTP, TypeScript and Kafka consumers get the rule from the node.
+
+## Cost
+
+A partition's changes wait for its loans: a few milliseconds, about 500 ms if loans always overlap, and for as long as a borrower is down. A new feed waits for those loans too. The borrower pays nothing,
+except for the gaps in a partition that is always lent. The owner pays one lookup in a small map for each lent and each returned row.
