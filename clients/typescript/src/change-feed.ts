@@ -57,7 +57,7 @@ interface ErrorBody {
   readonly message: string;
 }
 
-type Line = Change | { type: "CURSOR"; cursor: string } | ({ type: "ERROR" } & ErrorBody);
+type Line = Change | { type: "CURSOR"; cursor: string; isLast?: boolean } | ({ type: "ERROR" } & ErrorBody);
 
 export interface FeedContext {
   readonly nodes: NodeSelector;
@@ -139,6 +139,7 @@ async function* readPages(
     }
     let changes: Change[] = [];
     let partialLine = "";
+    let canEnd = false;
     for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
       timer.refresh();
       const texts = (partialLine + chunk).split("\n");
@@ -149,12 +150,21 @@ async function* readPages(
         } else if (line.type === "CURSOR") {
           clearTimeout(timer);
           yield { changes, cursor: line.cursor };
+          if (line.isLast === true) {
+            return;
+          }
+          // A node of release 0.4.0 does not mark its last page.
+          canEnd = line.isLast === undefined && selection.exitWhenIdle === true;
           changes = [];
           timer = startTimer();
         } else {
           changes.push(line);
         }
       }
+    }
+    // A proxy can forward a connection that was cut as a complete response.
+    if (!canEnd || changes.length > 0 || partialLine !== "") {
+      throw new Error("the stream has ended before its last page");
     }
   } finally {
     clearTimeout(timer);

@@ -1,8 +1,60 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import http from "node:http";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 import { HotshardClient, readClusterFile, type Ticketing } from "../src/index.js";
 import { LAUNCHER, LocalCluster, runProgram } from "./local-cluster.js";
+
+/** Answers each request with the next of bodies as a complete response, as a proxy does when its node stops. */
+async function readScriptedFeed(bodies: string[], exitWhenIdle: boolean) {
+  const requestedCursors: unknown[] = [];
+  const server = http.createServer((request, response) => {
+    void json(request).then((body) => {
+      requestedCursors.push((body as { cursor?: string }).cursor);
+      response.end(bodies.shift());
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const nodeUrl = `http://127.0.0.1:${String((server.address() as AddressInfo).port)}`;
+  const client = new HotshardClient<Ticketing>(
+    { token: "token", nodes: [{ httpUrl: nodeUrl }] },
+    { timeoutMs: 60_000 },
+  );
+  const cursors = [];
+  try {
+    for await (const page of client.openChangeFeed(["wallets"], { adminToken: "token", exitWhenIdle })) {
+      cursors.push(page.cursor);
+    }
+  } finally {
+    client.close();
+    server.close();
+  }
+  return { cursors, requestedCursors };
+}
+
+function formatCursorLine(cursor: string, isLast?: boolean): string {
+  return `${JSON.stringify({ type: "CURSOR", cursor, isLast })}\n`;
+}
+
+describe("a change feed behind a proxy", () => {
+  for (const exitWhenIdle of [false, true]) {
+    test(`continues a stream that was cut, with exitWhenIdle=${String(exitWhenIdle)}`, async () => {
+      const bodies = [formatCursorLine("a", false), "", ` ${formatCursorLine("b", true)}`];
+      assert.deepEqual(await readScriptedFeed(bodies, exitWhenIdle), {
+        cursors: ["a", "b"],
+        requestedCursors: [undefined, "a", "a"],
+      });
+    });
+  }
+
+  test("ends after a whole page of a node that does not mark the last one", async () => {
+    const bodies = [`${formatCursorLine("a")}{"type":`, formatCursorLine("b")];
+    assert.deepEqual((await readScriptedFeed(bodies, true)).cursors, ["a", "b"]);
+  });
+});
 
 describe("the change feed", () => {
   let cluster: LocalCluster;

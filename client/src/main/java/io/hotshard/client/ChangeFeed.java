@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeed implements AutoCloseable {
     private final EncodedChangeFeed feed;
     private final Map<Integer, Table<?>> tablesById = new TreeMap<>();
+    private List<Change> pendingChanges = new ArrayList<>();
     private @Nullable RuntimeException decodingFailure;
     private boolean hasEnded;
 
@@ -36,11 +37,10 @@ public final class ChangeFeed implements AutoCloseable {
             throw decodingFailure;
         }
         ChangeConsumer.EncodedPage page = feed.readPage(timeout);
-        List<Change> changes = new ArrayList<>();
         try {
             for (byte[] chunk : page.chunks()) {
                 for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
-                    decodeChange(reader, changes);
+                    decodeChange(reader, pendingChanges);
                 }
             }
         } catch (RuntimeException e) {
@@ -49,6 +49,11 @@ public final class ChangeFeed implements AutoCloseable {
             throw e;
         }
         hasEnded = page.isLast();
+        if (page.isPartial()) {
+            return new ChangePage(List.of(), page.cursor());
+        }
+        List<Change> changes = pendingChanges;
+        pendingChanges = new ArrayList<>();
         return new ChangePage(changes, page.cursor());
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.engine;
 
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.ShardRestore;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 public record LeaderAccess(
         ShardRestore restore,
         ShardMetadata metadata,
+        LoanManager loans,
         List<Claim> claims,
         long idOriginMs,
         long nowNs,

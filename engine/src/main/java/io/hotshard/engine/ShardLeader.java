@@ -27,6 +27,7 @@ import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.engine.move.MoveTable;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.engine.move.ServingState;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.protocol.CallError;
@@ -240,6 +241,7 @@ final class ShardLeader {
         return new LeaderAccess(
                 moves.getRestore(),
                 metadata,
+                loans,
                 ownership.getClaims(),
                 metadata.getIdOriginMs(),
                 clock.getMonotonicNs(),
@@ -388,6 +390,7 @@ final class ShardLeader {
             moves.sendFullChunk(nowNs);
             histories.logDependencies();
             pipeline.closeBatch(nowNs);
+            loans.handleClosedBatch();
         }
     }
 
@@ -481,6 +484,9 @@ final class ShardLeader {
         links.checkInvariants();
         loans.checkInvariants();
         executor.checkInvariants();
+        assert ownership.getServingState()
+                        == ServingState.readFrom(pipeline.getEffects().getRows(), links.getLocalTerm())
+                : "the rows disagree with servingState=" + ownership.getServingState();
     }
 
     private long getNextMoveStepNs() {

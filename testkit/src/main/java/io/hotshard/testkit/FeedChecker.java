@@ -8,6 +8,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.testkit.SimulatedConsumer.RowChange;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Reads the change feed during a simulation. One consumer follows it from the empty cluster on. Others read slices, start
  * later with a snapshot, and stall and restart. All must agree with each other, and in the end with the shards' rows.
+ * Further ones each read one snapshot and exit. The workload checks the states of all against its history.
  */
 final class FeedChecker {
     private static final int TIMEOUT_MS = 120_000;
@@ -30,6 +32,7 @@ final class FeedChecker {
     private final boolean allowsLostHistory;
     private final SimulatedConsumer reference;
     private final List<SimulatedConsumer> sliceConsumers;
+    private final List<FeedState> exitStates = new ArrayList<>();
     private boolean isStopped;
 
     /** Returns once the first consumer has started. The cluster must be healthy, and have no request in progress. */
@@ -49,6 +52,7 @@ final class FeedChecker {
             scheduleRead(consumer);
             scheduleRestart(consumer, random.nextInt(5000));
         }
+        scheduleSnapshot(random.split());
     }
 
     /** The cluster must be healthy and idle, and its rows must no longer change. */
@@ -63,6 +67,14 @@ final class FeedChecker {
                 }
             });
         }
+    }
+
+    /** Returns each partition's state after each commit that a consumer has stored. It follows {@link #checkFeeds}. */
+    List<FeedState> listStates() {
+        List<FeedState> states = new ArrayList<>(exitStates);
+        states.addAll(reference.listStates(0));
+        sliceConsumers.forEach(consumer -> states.addAll(consumer.listStates(0)));
+        return states;
     }
 
     /** Returns the application's rows on the leaders. */
@@ -91,6 +103,26 @@ final class FeedChecker {
                 scheduleRead(consumer);
             }
         });
+    }
+
+    private void scheduleSnapshot(SplittableRandom snapshotRandom) {
+        events.schedule(snapshotRandom.nextInt(4000) * EventQueue.MS, () -> {
+            SimulatedConsumer consumer = new SimulatedConsumer(cluster, snapshotRandom, null, true);
+            consumer.restartProcess(true, true, 256 << snapshotRandom.nextInt(9));
+            continueSnapshot(consumer, events.getMonotonicNs(), snapshotRandom);
+        });
+    }
+
+    private void continueSnapshot(SimulatedConsumer consumer, long startNs, SplittableRandom snapshotRandom) {
+        if (isStopped) {
+            consumer.stopProcess();
+        } else if (consumer.storePage() && consumer.hasEnded()) {
+            consumer.stopProcess();
+            exitStates.addAll(consumer.listStates(startNs));
+            scheduleSnapshot(snapshotRandom);
+        } else {
+            events.schedule(10 * EventQueue.MS, () -> continueSnapshot(consumer, startNs, snapshotRandom));
+        }
     }
 
     private void scheduleRestart(SimulatedConsumer consumer, long delayMs) {

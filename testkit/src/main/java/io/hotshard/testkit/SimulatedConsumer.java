@@ -1,13 +1,18 @@
 package io.hotshard.testkit;
 
 import io.hotshard.api.ChangeType;
+import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.core.ChangeConsumer;
+import io.hotshard.client.core.FeedCursor;
 import io.hotshard.client.core.Subscription;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeReader;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SnapshotKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,13 +38,20 @@ final class SimulatedConsumer {
     private final @Nullable ShardRange slice;
     private final boolean snapshot;
     private final NavigableMap<Long, List<RowChange>> changesByHash = new TreeMap<>();
+
+    /** How many changes each partition had at the first page after which its snapshot was complete. */
+    private final NavigableMap<Long, Integer> snapshotChangeCountsByHash = new TreeMap<>();
+
     private final List<ShardRange> resetRanges = new ArrayList<>();
     private final BitSet tableIds = new BitSet();
+    private final BitSet omittedTableIds = new BitSet();
     private final PollTimer pollTimer;
     private @Nullable ChangeConsumer consumer;
     private @Nullable String cursor;
     private UUID clusterId = new UUID(1, 1);
     private boolean hasEnded;
+    private @Nullable ByteWriter partialPage;
+    private int partialPageCount;
     private Consumer<byte[]> chunkListener = _ -> {};
 
     SimulatedConsumer(SimulatedCluster cluster, RandomGenerator random, @Nullable ShardRange slice, boolean snapshot) {
@@ -60,6 +72,11 @@ final class SimulatedConsumer {
         tableIds.set(tableId);
     }
 
+    /** Reads this table no more from the next start on. */
+    void omitTable(int tableId) {
+        omittedTableIds.set(tableId);
+    }
+
     /** listener gets each stored chunk in the format of {@link ChangeReader}. */
     void setChunkListener(Consumer<byte[]> listener) {
         chunkListener = listener;
@@ -69,6 +86,7 @@ final class SimulatedConsumer {
     void restartProcess(boolean reset, boolean exitWhenIdle, int bufferBytes) {
         stopProcess();
         cluster.getCatalog().getTables().forEach(table -> tableIds.set(table.getId()));
+        tableIds.andNot(omittedTableIds);
         consumer = new ChangeConsumer(
                 SimulatedClient.listSeedAddresses(cluster),
                 clusterId,
@@ -79,6 +97,7 @@ final class SimulatedConsumer {
                 cluster.getEvents(),
                 random);
         hasEnded = false;
+        partialPage = null;
         pollTimer.requestPoll();
     }
 
@@ -95,16 +114,41 @@ final class SimulatedConsumer {
             return false;
         }
         ChangeConsumer.EncodedPage page = consumer.takePage();
-        page.chunks().forEach(this::storeChunk);
-        page.chunks().forEach(chunkListener);
+        pollTimer.requestPoll();
+        List<byte[]> chunks = page.chunks();
+        if (page.isPartial() || partialPage != null) {
+            partialPage = Objects.requireNonNullElseGet(partialPage, ByteWriter::new);
+            chunks.forEach(partialPage::writeBytes);
+            if (page.isPartial()) {
+                return true;
+            }
+            chunks = List.of(partialPage.toByteArray());
+            partialPage = null;
+            partialPageCount++;
+        }
+        chunks.forEach(this::storeChunk);
+        chunks.forEach(chunkListener);
         cursor = page.cursor();
         hasEnded = page.isLast();
-        pollTimer.requestPoll();
+        recordCompleteSnapshots(getCursor());
         return true;
     }
 
     boolean hasEnded() {
         return hasEnded;
+    }
+
+    FeedCursor getCursor() {
+        return FeedCursor.parseText(Objects.requireNonNull(cursor));
+    }
+
+    void setCursor(FeedCursor newCursor) {
+        cursor = newCursor.formatText();
+    }
+
+    /** Returns how many stored pages have arrived in parts. */
+    int getPartialPageCount() {
+        return partialPageCount;
     }
 
     String describeWait() {
@@ -131,6 +175,58 @@ final class SimulatedConsumer {
                 .forEach(change -> rows.compute(change.key(), (_, _) -> change.value()));
     }
 
+    /** Returns the state after each commit of a partition whose snapshot was complete. */
+    List<FeedState> listStates(long startNs) {
+        List<FeedState> states = new ArrayList<>();
+        snapshotChangeCountsByHash.forEach((hash, snapshotChangeCount) -> {
+            List<RowChange> changes = Objects.requireNonNull(changesByHash.get(hash));
+            Map<RowKey, ByteBuffer> rows = new TreeMap<>();
+            for (int count = 1; count <= changes.size(); count++) {
+                RowChange change = changes.get(count - 1);
+                rows.compute(change.key(), (_, _) -> change.value());
+                boolean isLast = count == changes.size();
+                if (count == snapshotChangeCount
+                        || isLast
+                        || (count > snapshotChangeCount && changes.get(count).commitId() != change.commitId())) {
+                    states.add(
+                            new FeedState(hash, isLast && hasEnded ? startNs : 0, new StoredRows(new TreeMap<>(rows))));
+                }
+            }
+        });
+        return states;
+    }
+
+    private record StoredRows(Map<RowKey, ByteBuffer> valuesByKey) implements BackupContent.TableExporter {
+        @Override
+        public <R extends Record> List<R> exportTable(Table<R> table) {
+            List<R> rows = new ArrayList<>();
+            valuesByKey.forEach((key, value) -> {
+                if (key.tableId() == table.getId()) {
+                    ByteReader reader = new ByteReader(value.array());
+                    long partitionId = table.getPartitionKind().getPartitionId(key.partitionHash());
+                    Object[] components =
+                            table.getKeyLayout().decodeKey(partitionId, key.firstKey(), key.secondKey(), reader);
+                    rows.add(table.getRowCodec().decodeColumns(components, reader));
+                }
+            });
+            return rows;
+        }
+    }
+
+    private void recordCompleteSnapshots(FeedCursor pageCursor) {
+        for (RangeCursor range : pageCursor.ranges()) {
+            SnapshotKey key = range.snapshotKey();
+            changesByHash
+                    .subMap(
+                            range.range().firstHash(),
+                            true,
+                            key == null ? range.range().lastHash() : key.partitionHash(),
+                            key == null)
+                    .forEach((hash, changes) -> snapshotChangeCountsByHash.putIfAbsent(
+                            hash, snapshot || wasReset(hash) ? changes.size() : 0));
+        }
+    }
+
     private void storeChunk(byte[] chunk) {
         Set<Long> changedHashes = new HashSet<>();
         for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
@@ -138,6 +234,9 @@ final class SimulatedConsumer {
             if (reader.getType() == ChangeType.RESET) {
                 resetRanges.add(new ShardRange(hash, reader.getLastHash(), Frames.NO_SHARD));
                 changesByHash.subMap(hash, true, reader.getLastHash(), true).clear();
+                snapshotChangeCountsByHash
+                        .subMap(hash, true, reader.getLastHash(), true)
+                        .clear();
                 continue;
             }
             RowChange change = decodeChange(reader);

@@ -311,6 +311,9 @@ public final class Simulation {
         }
         if (feeds != null) {
             feeds.checkFeeds();
+            if (cluster.getInitialClusterVersion() >= ClusterVersions.V3) {
+                workload.checkFeedStates(feeds.listStates());
+            }
         }
     }
 

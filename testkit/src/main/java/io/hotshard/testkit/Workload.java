@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.FunctionMonitor;
+import java.util.List;
 
 /** The requests and invariants of one simulation. A workload knows nothing about faults. */
 public interface Workload {
@@ -48,6 +49,9 @@ public interface Workload {
      * runs after {@link #checkInvariants}.
      */
     default void checkBackup(BackupContent content) {}
+
+    /** Throws AssertionError unless a read could have returned each of states. It runs after {@link #checkInvariants}. */
+    default void checkFeedStates(List<FeedState> states) {}
 
     /** Can make further calls to a cluster that was restored from a backup, and runs the first version. It runs last. */
     default void checkRestoredCluster(Requests requests) {}

@@ -133,6 +133,42 @@ final class ChangeFeedScenarioTest {
     }
 
     @Test
+    void followsAMoveAfterHundredsOfLaterArrivals() {
+        SimulatedConsumer consumer = startConsumer();
+        ShardRange range = locatePresent(false).range();
+        moveRange(HOME, range.withShardId(THIRD));
+        scenario.createCall(INCREMENT, HOME, counter)
+                .sendTo(scenario.getLeader(THIRD))
+                .awaitResult();
+        long firstHash = locatePresent(OWNER, false).range().firstHash();
+        for (long hash = firstHash; hash < firstHash + 260; hash++) {
+            moveRange(OWNER, new ShardRange(hash, hash, THIRD));
+        }
+
+        assertEquals(1, countChangesUntilIdle(consumer));
+    }
+
+    @Test
+    void deliversAPutOnceIfItsRowReturnsToTheCache() {
+        for (int count = 0; count < 5; count++) {
+            scenario.sendCall(Cells.EDIT_CELLS, HOME, Cells.Operation.INCREMENT.onKey(0))
+                    .awaitResult();
+        }
+        SimulatedConsumer consumer = startConsumer();
+
+        // The stall puts the calls in one batch.
+        scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(2));
+        DirectCall call = scenario.sendCall(
+                Cells.EDIT_CELLS, HOME, Cells.Operation.DELETE.onKey(0), Cells.Operation.INCREMENT.onKey(0));
+        for (int count = 0; count < 5; count++) {
+            scenario.sendCall(Cells.EDIT_CELLS, HOME, Cells.Operation.GET.onKey(0));
+        }
+        call.awaitResult();
+
+        assertEquals(1, countChangesUntilIdle(consumer));
+    }
+
+    @Test
     void refusesTheCursorOfAnotherCluster() {
         SimulatedConsumer consumer = startConsumer();
         consumer.setClusterId(new UUID(2, 2));
@@ -291,6 +327,15 @@ final class ChangeFeedScenarioTest {
         consumer.storePage();
         assertEquals(1, countChanges(consumer));
         scenario.waitUntil(() -> consumer.storePage() && countChanges(consumer) == 3);
+    }
+
+    private void moveRange(int sourceShardId, ShardRange range) {
+        scenario.waitUntil(() -> {
+            scenario.getLeader(sourceShardId).deliverInput(replica -> replica.startMove(range));
+            scenario.cluster.runFor(5);
+            return range.overlapsAny(
+                    scenario.getLeader(range.shardId()).findStatus().ranges().owned());
+        });
     }
 
     private void overwriteRow(int writeCount) {

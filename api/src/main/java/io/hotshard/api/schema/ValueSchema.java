@@ -4,8 +4,11 @@ import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ValueType.Kind;
 import io.hotshard.api.schema.Schema.Field;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,13 +53,37 @@ public record ValueSchema(
 
     /** Describes a row of table, with the enum constants that any schema of history has appended. */
     public static ValueSchema describeRow(Table<?> table, List<Schema> history) {
-        List<Field> fields = Schema.describeFields(table.getRowType());
-        for (Schema schema : history) {
-            for (Schema.TableSchema other : schema.tables()) {
-                fields = other.id() == table.getId() ? Field.mergeConstants(fields, other.fields()) : fields;
-            }
+        return mergeConstants(Schema.describeFields(table.getRowType()), listVersions(table, history));
+    }
+
+    /** Describes the value of a row of table with all fields and enum constants that any schema of history has appended. */
+    public static ValueSchema describeStoredValue(Table<?> table, List<Schema> history) {
+        List<List<Field>> versions = listVersions(table, history);
+        // A version declares the withdrawn fields before it appends others, so the one with the most columns has them
+        // all.
+        List<Field> widest = Collections.max(
+                versions,
+                Comparator.comparingInt(
+                        fields -> ColumnLayout.listColumns(parseFields(fields)).size()));
+        return mergeConstants(widest, versions);
+    }
+
+    /** Returns the value fields of table, and those of its versions in history. */
+    private static List<List<Field>> listVersions(Table<?> table, List<Schema> history) {
+        return Stream.concat(
+                        Stream.of(Schema.describeTable(table)),
+                        history.stream().flatMap(schema -> schema.tables().stream()))
+                .filter(version -> version.id() == table.getId())
+                .map(Schema.TableSchema::fields)
+                .toList();
+    }
+
+    private static ValueSchema mergeConstants(List<Field> fields, List<List<Field>> versions) {
+        List<Field> merged = fields;
+        for (List<Field> version : versions) {
+            merged = Field.mergeConstants(merged, version);
         }
-        return parseFields(fields);
+        return parseFields(merged);
     }
 
     /** Returns the inline form of the top-level record in input. */

@@ -17,6 +17,7 @@ import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeWriter;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,8 +37,13 @@ import org.slf4j.LoggerFactory;
  * thread makes all calls and delivers all connection events, and calls {@link #poll} after each group of them.
  */
 public final class ChangeConsumer {
-    /** Each chunk is the output of a {@link ChangeWriter}. No page follows the last. */
-    public record EncodedPage(List<byte[]> chunks, String cursor, boolean isLast) {}
+    /**
+     * Each chunk is the output of a {@link ChangeWriter}. No page follows the last.
+     *
+     * @param isPartial whether chunks end within a commit that is too large to buffer. They then belong to the next page, and
+     *     cursor is that of the previous one.
+     */
+    public record EncodedPage(List<byte[]> chunks, String cursor, boolean isLast, boolean isPartial) {}
 
     // Together these allow 2,000 requests a second.
     private static final long INTERVAL_NS_PER_SHARD = TimeUnit.SECONDS.toNanos(1) / 1_500;
@@ -49,8 +55,8 @@ public final class ChangeConsumer {
     /** How long the start waits for a shard to check its part of the cursor. */
     private static final long CHECK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A shard that so many successive directories lack is not new, but has been lost with the directory. */
-    private static final long UNKNOWN_SHARD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+    /** The limit on withheld changes, as a multiple of the buffer. */
+    private static final int WITHHELD_BUFFER_COUNT = 4;
 
     /** Longer than an election, which needs no operator's attention. */
     private static final long MIN_STALL_NS = TimeUnit.SECONDS.toNanos(5);
@@ -58,6 +64,10 @@ public final class ChangeConsumer {
     private final RateLimitedLog waitLog =
             new RateLimitedLog(LoggerFactory.getLogger(ChangeConsumer.class)::warn, "The change feed waits");
     private final Subscription subscription;
+
+    /** Has the slice, and the tables whose loans withhold changes. */
+    private final ChangeMessage.Locate loanSelection;
+
     private final UUID clusterId;
     private final Clock clock;
     private final ConnectionPool pool;
@@ -73,6 +83,13 @@ public final class ChangeConsumer {
 
     private List<byte[]> chunks = new ArrayList<>();
     private long bufferedBytes;
+
+    /** The cursor that the buffered changes follow. A new feed has none, and reads nothing, until all ranges are located. */
+    private @Nullable String startCursor;
+
+    /** Whether the next whole page has an oversized commit. Other shards then wait, or their own could postpone it forever. */
+    private boolean hasOversizedPage;
+
     private long nextLargeRequestNs = Long.MIN_VALUE;
     private @Nullable HotshardException failure;
 
@@ -95,14 +112,21 @@ public final class ChangeConsumer {
         if (cursorText == null) {
             ShardRange slice = Objects.requireNonNullElse(subscription.slice(), RangeMap.UNASSIGNED.findRange(0));
             addCursor(RangeCursor.createUnlocated(slice, subscription.snapshot()));
+            loanSelection = new ChangeMessage.Locate(0, subscription.tableIds(), slice);
             return;
         }
         FeedCursor cursor = FeedCursor.parseText(cursorText);
         cursor.checkCoverage(subscription);
+        startCursor = cursorText;
+        loanSelection = new ChangeMessage.Locate(
+                0,
+                cursor.replayStarts().isEmpty() ? subscription.tableIds() : cursor.loanTableIds(),
+                cursor.getSlice());
         if (cursor.isOfAnotherCluster(this.clusterId)) {
             failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
         } else {
             cursor.ranges().forEach(this::addCursor);
+            shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
         }
     }
 
@@ -117,6 +141,9 @@ public final class ChangeConsumer {
         long wakeTimeNs = Long.MAX_VALUE;
         if (directory != null) {
             routeCursors(directory);
+            if (startCursor == null && listCursors().noneMatch(RangeCursor::isUnlocated)) {
+                startCursor = formatCursor();
+            }
             for (ShardFeed shard : List.copyOf(shardsById.values())) {
                 wakeTimeNs = Math.min(wakeTimeNs, pollShard(shard, directory, nowNs));
             }
@@ -127,7 +154,8 @@ public final class ChangeConsumer {
     /** Returns whether {@link #takePage} may be called. The feed then includes every later commit. */
     public boolean isStarted() {
         return failure != null
-                || (hasCursor()
+                || (pool.getDirectory() != null
+                        && startCursor != null
                         && (clock.getMonotonicNs() >= checkDeadlineNs
                                 || shardsById.values().stream().allMatch(ShardFeed::hasAnswered)));
     }
@@ -144,15 +172,14 @@ public final class ChangeConsumer {
 
     /** Returns the buffered changes, of which there can be none, or else throws the failure. */
     public EncodedPage takePage() {
-        if (failure != null && chunks.isEmpty()) {
+        boolean isPartial = shardsById.values().stream().anyMatch(shard -> shard.assembler.hasOversizedCommit());
+        if (failure != null && (chunks.isEmpty() || isPartial)) {
             throw failure;
         }
         routeCursors(Objects.requireNonNull(pool.getDirectory()));
-        List<RangeCursor> cursors = listCursors()
-                .sorted(Comparator.comparingLong(cursor -> cursor.range().firstHash()))
-                .toList();
-        EncodedPage page = new EncodedPage(
-                chunks, new FeedCursor(clusterId, subscription.tableIds(), cursors).formatText(), hasEnded());
+        startCursor = isPartial ? Objects.requireNonNull(startCursor) : formatCursor();
+        hasOversizedPage = isPartial;
+        EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial);
         chunks = new ArrayList<>();
         bufferedBytes = 0;
         return page;
@@ -162,7 +189,7 @@ public final class ChangeConsumer {
     public boolean isStalled() {
         long maxStartNs = clock.getMonotonicNs() - MIN_STALL_NS;
         return shardsById.values().stream()
-                        .filter(shard -> !shard.getCursors().isEmpty())
+                        .filter(shard -> !shard.getCursors().isEmpty() && !isWaitingForOtherShard(shard))
                         .mapToLong(ShardFeed::getFailureStartNs)
                         .max()
                         .orElse(Long.MAX_VALUE)
@@ -184,10 +211,20 @@ public final class ChangeConsumer {
         List.copyOf(pool.getNodes()).forEach(node -> node.closeConnection("the change feed is closed"));
     }
 
-    /** A snapshot makes up for the commits that precede a range's first position. */
-    private boolean hasCursor() {
-        return pool.getDirectory() != null
-                && listCursors().noneMatch(cursor -> cursor.isUnlocated() && cursor.snapshotKey() == null);
+    private String formatCursor() {
+        List<RangeCursor> cursors = new ArrayList<>(unroutedCursors);
+        List<RangeCursor> replayStarts = new ArrayList<>();
+        for (ShardFeed shard : shardsById.values()) {
+            cursors.addAll(shard.assembler.rewindSnapshots(shard.getCursors()));
+            replayStarts.addAll(shard.listReplayStarts());
+        }
+        return new FeedCursor(
+                        clusterId,
+                        subscription.tableIds(),
+                        RangeCursor.sortByHash(cursors),
+                        loanSelection.loanTableIds(),
+                        RangeCursor.sortByHash(replayStarts))
+                .formatText();
     }
 
     private boolean hasEnded() {
@@ -212,10 +249,11 @@ public final class ChangeConsumer {
     }
 
     private void routeCursors(Directory directory) {
-        for (RangeCursor cursor : unroutedCursors) {
+        List<RangeCursor> cursors = List.copyOf(unroutedCursors);
+        unroutedCursors.clear();
+        for (RangeCursor cursor : cursors) {
             divideCursor(cursor, directory.getRangeMap().getRanges()).forEach(this::addCursor);
         }
-        unroutedCursors.clear();
     }
 
     private static List<RangeCursor> divideCursor(RangeCursor cursor, List<ShardRange> ranges) {
@@ -230,8 +268,8 @@ public final class ChangeConsumer {
                 && directory.getReplicaNodeIds(shard.shardId).isEmpty()) {
             abandonShard(shard, ErrorCode.CURSOR_EXPIRED);
         } else if (shard.shardId >= directory.getShardCount()
-                && shard.getFailureStartNs() <= nowNs - UNKNOWN_SHARD_TIMEOUT_NS
-                && pool.getNodes().stream().anyMatch(NodeConnection::isReady)) {
+                && shard.getFailureStartNs() <= nowNs - CHECK_TIMEOUT_NS
+                && shard.confirmLoss(nowNs)) {
             abandonShard(shard, ErrorCode.HISTORY_LOST);
         }
         if (shard.isAwaitingReply() && nowNs >= shard.getDueTimeNs(0)) {
@@ -244,7 +282,7 @@ public final class ChangeConsumer {
             // The shards that have waited longer come first in the next poll.
             return nowNs;
         }
-        if (bufferedBytes >= subscription.bufferBytes()) {
+        if (bufferedBytes >= subscription.bufferBytes() || isWaitingForOtherShard(shard)) {
             return Long.MAX_VALUE;
         }
         long largeTimeNs = shard.hasMore() && shardsWithLargeRequest.size() < MAX_LARGE_REQUESTS
@@ -254,12 +292,24 @@ public final class ChangeConsumer {
         return nowNs < dueTimeNs ? dueTimeNs : sendRequest(shard, nowNs >= largeTimeNs, nowNs);
     }
 
+    private boolean isWaitingForOtherShard(ShardFeed shard) {
+        return startCursor == null
+                ? !shard.hasUnlocatedCursor()
+                : hasOversizedPage && !shard.assembler.hasOversizedCommit();
+    }
+
     private long sendRequest(ShardFeed shard, boolean isLarge, long nowNs) {
         if (shard.getFailureStartNs() <= nowNs - MIN_STALL_NS) {
             waitLog.logWarning(nowNs, shard::describeFailure);
+        } else if (!shard.hasMore() && shard.assembler.getOldestLoanNs() <= nowNs - MIN_STALL_NS) {
+            waitLog.logWarning(
+                    nowNs,
+                    () -> "shardId=" + shard.shardId
+                            + ": it withholds the changes of partitions whose lent rows have not returned");
         }
         int shareCount = isLarge ? MAX_LARGE_REQUESTS : Math.max(MAX_LARGE_REQUESTS, shardsById.size());
-        long wakeTimeNs = shard.sendRequest(subscription, subscription.bufferBytes() / shareCount, nowNs);
+        long wakeTimeNs =
+                shard.sendRequest(subscription, loanSelection, subscription.bufferBytes() / shareCount, nowNs);
         if (isLarge && shard.isAwaitingReply()) {
             nextLargeRequestNs = nowNs + LARGE_REQUEST_INTERVAL_NS;
             shardsWithLargeRequest.add(shard);
@@ -278,33 +328,51 @@ public final class ChangeConsumer {
 
     private void handleReply(ShardFeed shard, NodeConnection node, ChangeMessage reply) {
         long nowNs = clock.getMonotonicNs();
-        if (reply instanceof ChangeMessage.Page page && exceedsBuffer(shard, page)) {
+        if (reply instanceof ChangeMessage.Page page && !shard.canApplyPage(page)) {
+            shard.recordFailure("nodeId=" + node.getNodeId() + " has not activated cluster version 3", nowNs);
+        } else if (reply instanceof ChangeMessage.Page page && exceedsBuffer(shard, page)) {
             shard.recordDroppedPage();
         } else if (reply instanceof ChangeMessage.Page page) {
-            shard.recordPage(page, nowNs);
-            shard.removeCursors(cursor -> true);
-            page.ranges().forEach(this::addCursor);
-            addChunk(page.changes());
+            addChunk(shard.applyPage(page, this::addCursor, nowNs));
+            hasOversizedPage |= shard.assembler.hasOversizedCommit();
+            limitWithheldBytes();
         } else if (reply instanceof ChangeMessage.Present present) {
-            shard.recordPresent(present);
-            for (RangeCursor cursor : shard.removeCursors(RangeCursor::isUnlocated)) {
-                for (RangeCursor part : divideCursor(cursor, present.claims())) {
-                    boolean isOwned = part.range().shardId() == shard.shardId;
-                    addCursor(isOwned ? part.withPosition(present.logIndex(), present.position()) : part);
-                }
-            }
+            handlePresent(shard, present);
         } else if (reply instanceof ChangeMessage.CostRefusal refusal) {
             shard.recordCostRefusal(refusal.cost());
         } else if (reply instanceof ChangeMessage.Failure refusal) {
             CallError error = refusal.error();
             ShardRange range = error.redirect();
-            shard.recordFailure(error.message(), nowNs);
+            shard.recordRefusal(error, nowNs);
             if (range != null
                     && (error.code() == ErrorCode.HISTORY_LOST || shard.recordExpiry(range, node.getNodeId()))) {
                 failRange(range, error.code(), error.message());
             } else if (range == null && !error.code().isRetryable()) {
                 failure = new HotshardException(error.code(), Outcome.NOT_APPLIED, error.message());
             }
+        }
+    }
+
+    private void handlePresent(ShardFeed shard, ChangeMessage.Present present) {
+        shard.recordPresent(present);
+        for (RangeCursor cursor : shard.removeCursors(RangeCursor::isUnlocated)) {
+            for (RangeCursor part : divideCursor(cursor, present.claims())) {
+                boolean isOwned = part.range().shardId() == shard.shardId;
+                addCursor(isOwned ? part.withPosition(present.logIndex(), present.position()) : part);
+                if (isOwned && present.replayStart() != null) {
+                    shard.addReplayStarts(divideCursor(present.replayStart(), List.of(part.range())));
+                }
+            }
+        }
+    }
+
+    private void limitWithheldBytes() {
+        List<CommitAssembler> assemblers =
+                shardsById.values().stream().map(shard -> shard.assembler).toList();
+        while (assemblers.stream().mapToLong(CommitAssembler::getWithheldBytes).sum()
+                > (long) WITHHELD_BUFFER_COUNT * subscription.bufferBytes()) {
+            Collections.max(assemblers, Comparator.comparingLong(CommitAssembler::getWithheldBytes))
+                    .discardChanges();
         }
     }
 
@@ -315,7 +383,9 @@ public final class ChangeConsumer {
                 && !shardsWithLargeRequest.contains(shard);
     }
 
-    private void failRange(ShardRange range, ErrorCode code, String cause) {
+    private void failRange(ShardRange failedRange, ErrorCode code, String cause) {
+        ShardFeed shard = shardsById.get(failedRange.shardId());
+        ShardRange range = shard == null || !subscription.reset() ? failedRange : shard.removeFailedCursor(failedRange);
         if (!subscription.reset()) {
             failure = new HotshardException(
                     code,
@@ -323,10 +393,6 @@ public final class ChangeConsumer {
                     cause + "; the option reset continues with a snapshot from firstHash=" + range.firstHash()
                             + " to lastHash=" + range.lastHash());
             return;
-        }
-        ShardFeed shard = shardsById.get(range.shardId());
-        if (shard != null) {
-            shard.removeCursors(cursor -> cursor.range().equals(range));
         }
         addChunk(ChangeWriter.encodeReset(range));
         unroutedCursors.add(RangeCursor.createUnlocated(range, true));

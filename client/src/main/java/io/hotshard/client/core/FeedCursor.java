@@ -18,15 +18,25 @@ import java.util.zip.CRC32C;
  * How far a consumer has read. Its text is URL-safe Base64 of
  *
  * <pre>
- * version:1 clusterId:16 tableIds ranges checksum:4
+ * version:1 clusterId:16 tableIds ranges [loanTableIds replayStarts] checksum:4
  * </pre>
+ *
+ * Without replay starts it has version 1, which release 0.4.0 reads.
  *
  * @param clusterId UNKNOWN_CLUSTER if the cluster file has none
  * @param ranges cover the consumer's slice, in ascending order
+ * @param loanTableIds the tables whose loans have withheld changes, which include those that the consumer has omitted since
+ * @param replayStarts earlier positions within ranges, from which the changes that are withheld must be read again
  */
-public record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> ranges) {
+public record FeedCursor(
+        UUID clusterId,
+        BitSet tableIds,
+        List<RangeCursor> ranges,
+        BitSet loanTableIds,
+        List<RangeCursor> replayStarts) {
     static final UUID UNKNOWN_CLUSTER = new UUID(0, 0);
     private static final int VERSION = 1;
+    private static final int REPLAY_VERSION = 2;
 
     /** Throws InvalidArgumentException unless {@link #formatText} has returned text. */
     public static FeedCursor parseText(String text) {
@@ -34,13 +44,17 @@ public record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> rang
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             ByteReader reader = new ByteReader(bytes);
             int version = reader.readByte();
-            if (version != VERSION) {
-                throw new MalformedDataException("version=" + version + " is not " + VERSION);
+            if (version != VERSION && version != REPLAY_VERSION) {
+                throw new MalformedDataException("version=" + version + " is not " + VERSION + " or " + REPLAY_VERSION);
             }
+            UUID clusterId = new UUID(reader.readLong(), reader.readLong());
+            BitSet tableIds = BitSet.valueOf(reader.readSizedBytes());
             FeedCursor cursor = new FeedCursor(
-                    new UUID(reader.readLong(), reader.readLong()),
-                    BitSet.valueOf(reader.readSizedBytes()),
-                    RangeCursor.decodeList(reader));
+                    clusterId,
+                    tableIds,
+                    RangeCursor.decodeList(reader),
+                    version == VERSION ? tableIds : BitSet.valueOf(reader.readSizedBytes()),
+                    version == VERSION ? List.of() : RangeCursor.decodeList(reader));
             if (computeChecksum(bytes, reader.getPosition()) != reader.readInt() || reader.hasRemaining()) {
                 throw new MalformedDataException("its checksum does not match");
             }
@@ -56,16 +70,20 @@ public record FeedCursor(UUID clusterId, BitSet tableIds, List<RangeCursor> rang
                 .map(cursor -> cursor.withSnapshotKey(
                         SnapshotKey.createPartitionStart(cursor.range().firstHash())))
                 .toList();
-        return new FeedCursor(clusterId, tableIds, restarted);
+        return new FeedCursor(clusterId, tableIds, restarted, loanTableIds, replayStarts);
     }
 
     public String formatText() {
         ByteWriter writer = new ByteWriter();
-        writer.writeByte(VERSION);
+        writer.writeByte(replayStarts.isEmpty() ? VERSION : REPLAY_VERSION);
         writer.writeLong(clusterId.getMostSignificantBits());
         writer.writeLong(clusterId.getLeastSignificantBits());
         writer.writeSizedBytes(tableIds.toByteArray());
         RangeCursor.encodeList(ranges, writer);
+        if (!replayStarts.isEmpty()) {
+            writer.writeSizedBytes(loanTableIds.toByteArray());
+            RangeCursor.encodeList(replayStarts, writer);
+        }
         writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }

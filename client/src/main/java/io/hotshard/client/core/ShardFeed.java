@@ -1,12 +1,13 @@
 package io.hotshard.client.core;
 
+import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cursors of the ranges that a consumer reads from one shard, and its one request in flight. */
@@ -30,6 +33,7 @@ final class ShardFeed {
     private static final long EXHAUSTED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final int shardId;
+    final CommitAssembler assembler = new CommitAssembler();
     private final ConnectionPool pool;
     private final ReplicaRotation rotation = new ReplicaRotation();
 
@@ -37,6 +41,12 @@ final class ShardFeed {
     private final Map<ShardRange, Set<Integer>> expiredNodeIdsByRange = new HashMap<>();
 
     private List<RangeCursor> cursors = List.of();
+
+    /** Each lies within one of cursors, and precedes it. While there are any, only they are read. */
+    private List<RangeCursor> replayCursors = List.of();
+
+    private @Nullable DirectoryCheck directoryCheck;
+    private boolean hasLoanUpdates;
 
     /** A log index that follows the consumer's start, or NO_INDEX. */
     private long presentIndex = RangeCursor.NO_INDEX;
@@ -62,11 +72,14 @@ final class ShardFeed {
     }
 
     void addCursor(RangeCursor added) {
-        List<RangeCursor> sorted = new ArrayList<>(cursors);
-        sorted.add(added);
-        sorted.sort(Comparator.comparingLong(cursor -> cursor.range().firstHash()));
+        List<RangeCursor> allCursors = new ArrayList<>(cursors);
+        allCursors.add(added);
+        mergeCursors(allCursors);
+    }
+
+    private void mergeCursors(List<RangeCursor> newCursors) {
         ArrayDeque<RangeCursor> merged = new ArrayDeque<>();
-        for (RangeCursor cursor : sorted) {
+        for (RangeCursor cursor : RangeCursor.sortByHash(newCursors)) {
             RangeCursor union = merged.isEmpty() ? null : merged.getLast().mergeWith(cursor);
             if (union != null) {
                 merged.removeLast();
@@ -82,6 +95,45 @@ final class ShardFeed {
         return removed;
     }
 
+    /** Removes the cursor that has a hash of failedRange with all that it withholds, and returns its range. */
+    ShardRange removeFailedCursor(ShardRange failedRange) {
+        RangeCursor failed = RangeCursor.findByHash(cursors, failedRange.firstHash());
+        ShardRange range = failed == null ? failedRange : failed.range();
+        setCursors(RangeCursor.subtractRange(cursors, range));
+        replayCursors = RangeCursor.subtractRange(replayCursors, range);
+        assembler.removeRange(range);
+        return range;
+    }
+
+    /** Makes the next requests read the ranges of starts again, up to their cursors, to find the changes that those withhold. */
+    void addReplayStarts(List<RangeCursor> starts) {
+        replayCursors = selectReplayStarts(replayCursors, starts);
+        hasLoanUpdates |= !replayCursors.isEmpty();
+        requestNode = null;
+    }
+
+    /** Returns the positions from which a replay restores this object's state. */
+    List<RangeCursor> listReplayStarts() {
+        return selectReplayStarts(assembler.listStartCursors(), replayCursors);
+    }
+
+    /** Returns the first of the candidates for each hash, unless it has reached that hash's cursor. */
+    private List<RangeCursor> selectReplayStarts(List<RangeCursor> earlier, List<RangeCursor> later) {
+        List<RangeCursor> remainingEnds = cursors;
+        List<RangeCursor> starts = new ArrayList<>();
+        for (RangeCursor candidate :
+                Stream.concat(earlier.stream(), later.stream()).toList()) {
+            for (RangeCursor end : remainingEnds) {
+                RangeCursor start = candidate.withSnapshotKey(null).intersectWith(end.range());
+                if (start != null && start.logIndex() < end.logIndex()) {
+                    starts.add(start);
+                }
+            }
+            remainingEnds = RangeCursor.subtractRange(remainingEnds, candidate.range());
+        }
+        return RangeCursor.sortByHash(starts);
+    }
+
     /** The reply in flight would replace the previous cursors, so it is ignored. */
     private void setCursors(List<RangeCursor> newCursors) {
         cursors = newCursors;
@@ -95,7 +147,7 @@ final class ShardFeed {
 
     /** Returns whether the last page left entries or rows unread. */
     boolean hasMore() {
-        return hasMore;
+        return hasMore || !replayCursors.isEmpty();
     }
 
     boolean isAwaitingReply() {
@@ -103,15 +155,26 @@ final class ShardFeed {
     }
 
     boolean hasReachedPresent() {
-        return cursors.stream()
-                .allMatch(cursor -> presentIndex != RangeCursor.NO_INDEX
-                        && cursor.logIndex() >= presentIndex
-                        && cursor.snapshotKey() == null);
+        return replayCursors.isEmpty()
+                && !assembler.hasWithheldSnapshot()
+                && !assembler.hasOversizedCommit()
+                && cursors.stream()
+                        .allMatch(cursor -> presentIndex != RangeCursor.NO_INDEX
+                                && cursor.logIndex() >= presentIndex
+                                && cursor.snapshotKey() == null);
     }
 
     /** Returns since when all attempts have failed, or Long.MAX_VALUE. */
     long getFailureStartNs() {
         return cursors.isEmpty() ? Long.MAX_VALUE : failureStartNs;
+    }
+
+    /** Returns whether the cluster has lost this shard, which the directory lacks. */
+    boolean confirmLoss(long nowNs) {
+        if (directoryCheck == null) {
+            directoryCheck = new DirectoryCheck(pool, nowNs);
+        }
+        return directoryCheck.confirmDirectory(nowNs);
     }
 
     String describeFailure() {
@@ -153,7 +216,7 @@ final class ShardFeed {
     }
 
     /** Sends the next request if its node is connected. Returns when to continue at the latest. */
-    long sendRequest(Subscription subscription, int maxBytes, long nowNs) {
+    long sendRequest(Subscription subscription, ChangeMessage.Locate selection, int maxBytes, long nowNs) {
         List<Integer> nodeIds = getReplicaNodeIds();
         NodeConnection node = nodeIds.isEmpty() ? null : pool.getNode(rotation.getNodeId(nodeIds));
         if (node != null) {
@@ -174,24 +237,38 @@ final class ShardFeed {
         } else {
             requestNode = node;
             requestId++;
-            node.sendRequest(createRequest(subscription, maxBytes).encodeFrame(shardId), nowNs);
+            node.sendRequest(createRequest(subscription, selection, maxBytes).encodeFrame(shardId), nowNs);
         }
         return nowNs + MIN_INTERVAL_NS;
     }
 
-    private ChangeMessage createRequest(Subscription subscription, int maxBytes) {
-        if (cursors.stream().anyMatch(RangeCursor::isUnlocated)
+    private ChangeMessage createRequest(Subscription subscription, ChangeMessage.Locate selection, int maxBytes) {
+        if (hasUnlocatedCursor()
                 || (subscription.exitWhenIdle() && hasAnswered && presentIndex == RangeCursor.NO_INDEX)) {
-            return new ChangeMessage.Locate(requestId);
+            return new ChangeMessage.Locate(requestId, selection.loanTableIds(), selection.slice());
         }
+        List<ShardRange> replayedRanges =
+                replayCursors.stream().map(RangeCursor::range).toList();
+        List<RangeCursor> replayEnds = cursors.stream()
+                .filter(cursor -> cursor.range().overlapsAny(replayedRanges))
+                .toList();
         // The first request only checks the cursors.
         return new ChangeMessage.Read(
                 requestId,
                 subscription.tableIds(),
-                cursors,
+                getRequestedCursors(),
                 hasAnswered ? maxBytes : 1,
                 hasAnswered ? MAX_WAIT_MS : 0,
-                rotation.getMaxCost());
+                rotation.getMaxCost(),
+                new ChangeMessage.LoanOptions(selection.loanTableIds(), replayEnds, assembler.mustPauseSnapshot()));
+    }
+
+    boolean hasUnlocatedCursor() {
+        return cursors.stream().anyMatch(RangeCursor::isUnlocated);
+    }
+
+    private List<RangeCursor> getRequestedCursors() {
+        return replayCursors.isEmpty() ? cursors : replayCursors;
     }
 
     boolean isAwaitedReply(NodeConnection node, ChangeMessage reply) {
@@ -205,9 +282,43 @@ final class ShardFeed {
         recordAnswer();
     }
 
-    void recordPage(ChangeMessage.Page page, long nowNs) {
+    /** Returns false for a page without loan updates after one with them. Its node has yet to learn the cluster's version. */
+    boolean canApplyPage(ChangeMessage.Page page) {
+        return page.loanUpdates() != null || !hasLoanUpdates;
+    }
+
+    /** Advances the cursors, and returns the changes to deliver. onHandoff takes the cursors that now belong to other shards. */
+    byte[] applyPage(ChangeMessage.Page page, Consumer<RangeCursor> onHandoff, long nowNs) {
+        recordPage(page, nowNs);
+        boolean isReplay = !replayCursors.isEmpty();
+        boolean canRewind = assembler.hasDiscardedChanges();
+        List<RangeCursor> rewoundCursors = canRewind ? assembler.rewindSnapshots(cursors) : List.of();
+        List<RangeCursor> replayStarts = canRewind ? listReplayStarts() : List.of();
+        byte[] changes = assembler.assemblePage(getRequestedCursors(), page, isReplay, nowNs);
+        if (changes == null) {
+            mergeCursors(rewoundCursors);
+            addReplayStarts(replayStarts);
+            return new byte[0];
+        }
+        List<RangeCursor> ownCursors = page.ranges().stream()
+                .filter(cursor -> cursor.range().shardId() == shardId)
+                .toList();
+        if (isReplay) {
+            setCursors(cursors);
+            replayCursors = selectReplayStarts(ownCursors, List.of());
+        } else {
+            mergeCursors(ownCursors);
+            page.ranges().stream()
+                    .filter(cursor -> cursor.range().shardId() != shardId)
+                    .forEach(onHandoff);
+        }
+        return changes;
+    }
+
+    private void recordPage(ChangeMessage.Page page, long nowNs) {
         hasMore = page.hasMore();
-        if (!page.ranges().equals(cursors)) {
+        hasLoanUpdates |= page.loanUpdates() != null;
+        if (!page.ranges().equals(getRequestedCursors())) {
             rotation.recordProgress(page.cost(), nowNs);
         } else if (hasAnswered) {
             rotation.selectNextReplica(getReplicaNodeIds().size());
@@ -234,6 +345,12 @@ final class ShardFeed {
         followsCostRefusal = true;
         rotation.recordRefusal(cost);
         rotation.selectNextReplica(getReplicaNodeIds().size());
+    }
+
+    /** The leader's reason says more than that another replica does not lead. */
+    void recordRefusal(CallError error, long nowNs) {
+        boolean keepsReason = error.leaderNodeId() != Frames.NO_NODE && failureStartNs != Long.MAX_VALUE;
+        recordFailure(keepsReason ? lastFailure : error.message(), nowNs);
     }
 
     void recordFailure(String reason, long nowNs) {

@@ -6,19 +6,30 @@ import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.engine.loan.StoredLoans;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.StoredMoves;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.CommitHeader;
+import io.hotshard.protocol.feed.LoanUpdate;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The system rows of one batch that determine how its other effects are delivered. */
 public final class BatchSummary implements EffectSink {
     private final List<ShardRange> adoptedRanges = new ArrayList<>();
+
+    /** The last value of each changed loan record, which is empty if the loan has ended. */
+    private final Map<Long, ByteReader> loanRecordsById = new LinkedHashMap<>();
+
+    private final Map<Integer, Boolean> isFencedByShardId = new LinkedHashMap<>();
     private BatchCounters counters = BatchCounters.NONE;
     private @Nullable List<Claim> claims;
     private @Nullable HistoryPosition termStart;
@@ -36,6 +47,23 @@ public final class BatchSummary implements EffectSink {
     @Nullable
     List<Claim> getClaims() {
         return claims;
+    }
+
+    boolean changesLoans() {
+        return !loanRecordsById.isEmpty() || !isFencedByShardId.isEmpty();
+    }
+
+    /** Returns the batch's changes to the loans of tableIds in ranges. Call it once. */
+    LoanUpdate createLoanUpdate(int changeOffset, CommitHeader commit, List<ShardRange> ranges, BitSet tableIds) {
+        Map<Long, List<Long>> lentHashesByLoanId = new LinkedHashMap<>();
+        loanRecordsById.forEach((loanId, value) -> lentHashesByLoanId.put(
+                loanId,
+                value.hasRemaining()
+                        ? StoredLoans.decodeLentHashes(loanId, value, tableIds)
+                                .filter(hash -> ShardRange.containsHash(ranges, hash))
+                                .toList()
+                        : List.of()));
+        return new LoanUpdate(changeOffset, commit, ranges, false, lentHashesByLoanId, isFencedByShardId);
     }
 
     /** Returns false if the batch does not directly follow cursor, or if a recovery replaces the range's history in it. */
@@ -66,6 +94,10 @@ public final class BatchSummary implements EffectSink {
             termStart = HistoryPosition.decode(reader);
         } else if (StoredHistory.isTermEndRow(tableId, firstKey)) {
             previousTermEnd = HistoryPosition.decode(reader);
+        } else if (tableId == SystemTables.LOANS) {
+            loanRecordsById.put(firstKey, reader);
+        } else if (tableId == SystemTables.LENDING_EPOCHS) {
+            isFencedByShardId.put((int) firstKey, StoredLoans.isFence(reader));
         } else if (tableId == SystemTables.MOVES) {
             List<Claim> newClaims = StoredMoves.decodeClaims(tableId, firstKey, reader);
             claims = newClaims == null ? claims : newClaims;
@@ -74,7 +106,13 @@ public final class BatchSummary implements EffectSink {
     }
 
     @Override
-    public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {}
+    public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (tableId == SystemTables.LOANS) {
+            loanRecordsById.put(firstKey, new ByteReader());
+        } else if (tableId == SystemTables.LENDING_EPOCHS) {
+            isFencedByShardId.put((int) firstKey, false);
+        }
+    }
 
     @Override
     public void addResult(

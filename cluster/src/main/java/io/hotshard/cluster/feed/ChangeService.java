@@ -1,14 +1,9 @@
 package io.hotshard.cluster.feed;
 
 import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.engine.LeaderAccess;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
-import io.hotshard.engine.history.StoredHistory;
-import io.hotshard.engine.move.Claim;
-import io.hotshard.engine.move.RangeStatus;
-import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.storage.disk.Disk;
@@ -31,7 +26,7 @@ public final class ChangeService {
     private final Clock clock;
     private final ChangeSource source;
     private final Map<ClientConnection, PendingRead> readsByConnection = new LinkedHashMap<>();
-    private final Map<ClientConnection, ChangeMessage.Locate> locatesByConnection = new LinkedHashMap<>();
+    private final Map<ClientConnection, PendingLocate> locatesByConnection = new LinkedHashMap<>();
     private final MutableInteger readCount = new MutableInteger();
 
     /** nodeCallsPerSecond returns the call rate of all leaders on this node. */
@@ -45,7 +40,10 @@ public final class ChangeService {
     /** A request replaces the one of its connection that is still waiting. */
     public void receiveFrame(ClientConnection connection, byte[] frame) {
         switch (ChangeMessage.decodeFrame(frame)) {
-            case ChangeMessage.Locate locate -> locatesByConnection.put(connection, locate);
+            case ChangeMessage.Locate locate ->
+                locatesByConnection
+                        .computeIfAbsent(connection, _ -> new PendingLocate(source, engine, connection, locate))
+                        .startRequest(locate, clock.getMonotonicNs());
             case ChangeMessage.Read read ->
                 readsByConnection.put(connection, new PendingRead(source, connection, read, clock.getMonotonicNs()));
             default -> throw new MalformedDataException("a client's CHANGES frame must hold a request");
@@ -57,7 +55,7 @@ public final class ChangeService {
         if (readsByConnection.isEmpty() && locatesByConnection.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long deadlineNs = locatesByConnection.isEmpty() ? Long.MAX_VALUE : nowNs;
+        long deadlineNs = Long.MAX_VALUE;
         Iterator<PendingRead> reads = readsByConnection.values().iterator();
         while (reads.hasNext() && readCount.get() < MAX_CONCURRENT_READS && deadlineNs > nowNs) {
             PendingRead read = reads.next();
@@ -66,8 +64,10 @@ public final class ChangeService {
                 reads.remove();
             }
         }
-        locatesByConnection.forEach(this::locatePresent);
-        locatesByConnection.clear();
+        for (PendingLocate locate : locatesByConnection.values()) {
+            deadlineNs = Math.min(deadlineNs, locate.poll(nowNs));
+        }
+        locatesByConnection.values().removeIf(locate -> locate.hasEnded(nowNs));
         return deadlineNs;
     }
 
@@ -80,24 +80,5 @@ public final class ChangeService {
                 source.lag.getPageCount(),
                 source.lag.getMaxLagMs(clock.getMonotonicNs()),
                 source.log.log().getRetainedLog().getSizeBytes());
-    }
-
-    private void locatePresent(ClientConnection connection, ChangeMessage.Locate request) {
-        RangeStatus ranges = engine.getRangeStatus();
-        boolean isServing = ranges != null
-                && !ranges.recovering()
-                && !engine.getHistoryStatus().witnesses().suspended();
-        LeaderAccess leader = isServing ? engine.openLeaderAccess() : null;
-        if (leader == null) {
-            CallError error = source.createRefusal("does not lead, or has yet to recover");
-            connection.sendFrame(new ChangeMessage.Failure(request.requestId(), error).encodeFrame(source.shardId));
-            return;
-        }
-        ChangeMessage present = new ChangeMessage.Present(
-                request.requestId(),
-                source.replica.getAppliedPosition().index(),
-                StoredHistory.readPosition(source.store.getRows()),
-                leader.claims().stream().map(Claim::range).toList());
-        leader.afterCommit().accept(() -> connection.sendFrame(present.encodeFrame(source.shardId)));
     }
 }

@@ -5,11 +5,14 @@ import io.hotshard.api.Outcome;
 import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.engine.move.ServingState;
 import io.hotshard.engine.move.StoredMoves;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SourceCost;
 import io.hotshard.replication.Replica;
@@ -19,6 +22,7 @@ import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +36,12 @@ public final class ChangeSource {
     final LagMeter lag = new LagMeter();
     private final int nodeId;
     private final LongSupplier nodeCallsPerSecond;
+    private final IntSupplier clusterVersion;
 
     ChangeSource(EngineContext context, LogReader log, Disk disk, LongSupplier nodeCallsPerSecond) {
         this.shardId = context.shardId();
         this.nodeId = context.nodeId();
+        this.clusterVersion = context.clusterVersion();
         this.store = context.store();
         this.replica = log.replica();
         this.log = log;
@@ -57,9 +63,40 @@ public final class ChangeSource {
         return SourceCost.computeCost(nodeCallsPerSecond.getAsLong(), replica.getLeaderNodeId() == nodeId);
     }
 
-    /** Returns why this replica cannot continue cursors now, or null. Its rows are then consistent. */
+    /** Returns whether consumers may get loan updates, and so create cursors that release 0.4.0 cannot read. */
+    boolean sendsLoanUpdates() {
+        return clusterVersion.getAsInt() >= ClusterVersions.V3;
+    }
+
+    /** Returns why the change feed must reveal nothing of this replica now, not even a loss, or null. */
     @Nullable
-    public CallError findError(List<RangeCursor> cursors) {
+    CallError findServingRefusal() {
+        CallError refusal = findLagRefusal();
+        if (refusal != null) {
+            return refusal;
+        }
+        // Each leader decides anew whether its shard serves.
+        if (StoredHistory.readPosition(store.getRows()).term() != replica.getTerm()) {
+            return createRefusal("has yet to apply the first batch of term=" + replica.getTerm());
+        }
+        ServingState state = ServingState.readFrom(store.getRows(), replica.getTerm());
+        return state == ServingState.SERVING ? null : createRefusal(state.getDescription());
+    }
+
+    /** Returns why this replica cannot answer request now, or null. */
+    @Nullable
+    CallError findReadError(ChangeMessage.Read request) {
+        CallError error = findServingRefusal();
+        for (RangeCursor end : request.loans() == null
+                ? List.<RangeCursor>of()
+                : request.loans().replayEnds()) {
+            error = error != null ? error : findCursorError(end);
+        }
+        return error != null ? error : findError(request.ranges());
+    }
+
+    /** Returns null if the rows are consistent. */
+    private @Nullable CallError findLagRefusal() {
         ReplicaStatus status = replica.getStatus();
         if (!status.verified() || status.leaderNodeId() == Frames.NO_NODE) {
             return createRefusal("has no leader, or has yet to catch up");
@@ -67,6 +104,16 @@ public final class ChangeSource {
         if (store.isLoadingRows()
                 || status.appliedIndex() < store.getCheckpointEndPosition().index()) {
             return createRefusal("has yet to replay the log through its checkpoint's end");
+        }
+        return null;
+    }
+
+    /** Returns why this replica's log cannot continue cursors now, or null. Its rows are then consistent. */
+    @Nullable
+    public CallError findError(List<RangeCursor> cursors) {
+        CallError refusal = findLagRefusal();
+        if (refusal != null) {
+            return refusal;
         }
         List<RangeCursor> located = locateArrivals(cursors);
         for (RangeCursor cursor : located) {
@@ -89,8 +136,12 @@ public final class ChangeSource {
     }
 
     CallError createRefusal(String reason) {
+        return createRefusal(reason, Frames.NO_NODE);
+    }
+
+    CallError createRefusal(String reason, int leaderNodeId) {
         String message = "the replica of shardId=" + shardId + " on nodeId=" + nodeId + " " + reason;
-        return new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message);
+        return new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, 0, leaderNodeId, 0);
     }
 
     CallError createLossError(ShardRange range) {

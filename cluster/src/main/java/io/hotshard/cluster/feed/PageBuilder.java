@@ -7,7 +7,10 @@ import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage.LoanOptions;
 import io.hotshard.protocol.feed.ChangeWriter;
+import io.hotshard.protocol.feed.CommitHeader;
+import io.hotshard.protocol.feed.LoanUpdate;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.log.LogEntry;
@@ -15,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Merges log entries and snapshot steps into the changes of some ranges, and advances their cursors. Any one thread. */
@@ -24,7 +28,9 @@ final class PageBuilder implements EffectSink {
     private final int shardId;
     private final BitSet tableIds;
     private final long minCatalogVersion;
+    private final @Nullable LoanOptions loanOptions;
     private final ChangeWriter changes = new ChangeWriter();
+    private final List<LoanUpdate> loanUpdates = new ArrayList<>();
 
     /** The ranges that get the effects of the current batch. */
     private final List<ShardRange> deliveredRanges = new ArrayList<>();
@@ -35,7 +41,13 @@ final class PageBuilder implements EffectSink {
     private long firstBatchTimeMs = Long.MAX_VALUE;
 
     /** A cursor with a handoff has the position of its arrival, or NO_INDEX. */
-    PageBuilder(int shardId, BitSet tableIds, long minCatalogVersion, List<RangeCursor> cursors) {
+    PageBuilder(
+            int shardId,
+            BitSet tableIds,
+            @Nullable LoanOptions loanOptions,
+            long minCatalogVersion,
+            List<RangeCursor> cursors) {
+        this.loanOptions = loanOptions;
         this.minCatalogVersion = minCatalogVersion;
         this.shardId = shardId;
         this.tableIds = tableIds;
@@ -69,6 +81,12 @@ final class PageBuilder implements EffectSink {
         return changes.toByteArray();
     }
 
+    /** Returns null if there are no loan options. */
+    @Nullable
+    List<LoanUpdate> getLoanUpdates() {
+        return loanOptions == null ? null : loanUpdates;
+    }
+
     /** Returns a range whose history the entries do not continue, or null. The changes are then invalid. */
     @Nullable
     ShardRange getLostRange() {
@@ -99,14 +117,16 @@ final class PageBuilder implements EffectSink {
         List<RangeCursor> previousCursors = cursors;
         cursors = new ArrayList<>();
         deliveredRanges.clear();
+        long previousCommitId = 0;
         for (RangeCursor cursor : previousCursors) {
-            if (cursor.logIndex() + 1 != entry.index()) {
+            if (cursor.logIndex() + 1 != entry.index() || isReplayed(cursor)) {
                 cursors.add(cursor);
             } else if (batch == null) {
                 cursors.add(cursor.withPosition(entry.index(), cursor.position()));
             } else if (batch.continuesHistory(cursor)) {
                 RangeCursor advanced = cursor.withPosition(entry.index(), batch.getPosition(cursor.position()));
                 divideByOwner(advanced.withHandoff(null), batch.getClaims());
+                previousCommitId = cursor.position().lastId();
             } else {
                 lostRange = cursor.range();
             }
@@ -114,9 +134,38 @@ final class PageBuilder implements EffectSink {
         if (batch != null) {
             BatchCounters counters = batch.getCounters();
             firstBatchTimeMs = Math.min(firstBatchTimeMs, counters.timeMs());
-            changes.startCommit(
+            CommitHeader commit = new CommitHeader(
                     counters.timeMs(), counters.lastId(), Math.max(minCatalogVersion, counters.catalogVersion()));
+            addLoanUpdates(batch, commit, previousCommitId);
+            changes.startCommit(commit);
             BatchFormat.applyBatch(entry.payload(), this);
+        }
+    }
+
+    private boolean isReplayed(RangeCursor cursor) {
+        RangeCursor end = loanOptions == null
+                ? null
+                : RangeCursor.findByHash(
+                        loanOptions.replayEnds(), cursor.range().firstHash());
+        return end != null && cursor.logIndex() >= end.logIndex();
+    }
+
+    private void addLoanUpdates(BatchSummary batch, CommitHeader commit, long previousCommitId) {
+        if (loanOptions == null) {
+            return;
+        }
+        if (hasHandoff) {
+            List<ShardRange> movedRanges = cursors.stream()
+                    .map(RangeCursor::range)
+                    .filter(range -> range.shardId() != shardId)
+                    .toList();
+            // The destination's IDs exceed those of the previous batch, but can be below this one's.
+            CommitHeader lastCommit = new CommitHeader(commit.timeMs(), previousCommitId, commit.catalogVersion());
+            loanUpdates.add(new LoanUpdate(changes.getLength(), lastCommit, movedRanges, true, Map.of(), Map.of()));
+        }
+        if (batch.changesLoans() && !deliveredRanges.isEmpty()) {
+            loanUpdates.add(batch.createLoanUpdate(
+                    changes.getLength(), commit, List.copyOf(deliveredRanges), loanOptions.tableIds()));
         }
     }
 
@@ -173,13 +222,6 @@ final class PageBuilder implements EffectSink {
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {}
 
     private boolean isDelivered(long partitionHash, int tableId) {
-        if (tableIds.get(tableId)) {
-            for (ShardRange range : deliveredRanges) {
-                if (range.containsHash(partitionHash)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return tableIds.get(tableId) && ShardRange.containsHash(deliveredRanges, partitionHash);
     }
 }

@@ -68,7 +68,7 @@ final class PendingRead {
             return deadlineNs;
         }
         CallError error = connection.isWritable()
-                ? source.findError(request.ranges())
+                ? source.findReadError(request)
                 : source.createRefusal("has unsent replies for this consumer");
         int cost = source.getCost();
         if (error != null || cost > request.maxCost()) {
@@ -92,7 +92,7 @@ final class PendingRead {
                 .orElse(readableIndex);
         boolean isNearEnd = afterIndex >= readableIndex
                 || source.log.getBytesAfter(afterIndex) <= (long) SNAPSHOT_LOG_FACTOR * maxBytes / 2;
-        if (isNearEnd && scannedBytes < maxBytes && tryScanRows(cursors)) {
+        if (isNearEnd && !isSnapshotPaused() && scannedBytes < maxBytes && tryScanRows(cursors)) {
             return nowNs;
         }
         boolean isReady =
@@ -104,6 +104,10 @@ final class PendingRead {
         isAnswered = true;
         sendPage(cursors, afterIndex, nowNs, readCount);
         return Long.MAX_VALUE;
+    }
+
+    private boolean isSnapshotPaused() {
+        return request.loans() != null && request.loans().pausesSnapshot();
     }
 
     /** Adds a step for the first unfinished snapshot, and returns whether there was one. */
@@ -132,7 +136,11 @@ final class PendingRead {
         long shardTimeMs = BatchCounters.readFrom(source.store.getRows()).timeMs();
         int cost = source.getCost();
         PageBuilder page = new PageBuilder(
-                source.shardId, request.tableIds(), ChangeSource.readWriterVersion(source.store.getRows()), cursors);
+                source.shardId,
+                request.tableIds(),
+                source.sendsLoanUpdates() ? request.loans() : null,
+                ChangeSource.readWriterVersion(source.store.getRows()),
+                cursors);
         Consumer<byte[]> onEncoded = frame -> {
             readCount.decrement();
             source.lag.recordPage(shardTimeMs - Math.min(shardTimeMs, page.getFirstBatchTimeMs()), nowNs);
@@ -156,8 +164,10 @@ final class PendingRead {
             return encodeFailure(source.createLossError(lostRange));
         }
         List<RangeCursor> cursors = page.getCursors();
-        boolean hasMore = hasUnreadEntries || cursors.stream().anyMatch(cursor -> cursor.snapshotKey() != null);
-        return new ChangeMessage.Page(request.requestId(), cursors, cost, hasMore, page.getChanges())
+        boolean hasMore = hasUnreadEntries
+                || (!isSnapshotPaused() && cursors.stream().anyMatch(cursor -> cursor.snapshotKey() != null));
+        return new ChangeMessage.Page(
+                        request.requestId(), cursors, cost, hasMore, page.getChanges(), page.getLoanUpdates())
                 .encodeFrame(source.shardId);
     }
 

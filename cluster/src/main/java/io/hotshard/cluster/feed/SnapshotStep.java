@@ -4,6 +4,7 @@ import io.hotshard.api.ChangeType;
 import io.hotshard.engine.batch.BatchCounters;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeWriter;
+import io.hotshard.protocol.feed.CommitHeader;
 import io.hotshard.protocol.feed.SnapshotKey;
 import io.hotshard.storage.rows.RowStore;
 import java.util.BitSet;
@@ -28,10 +29,10 @@ record SnapshotStep(
             RowStore store, long logIndex, ShardRange range, SnapshotKey startKey, BitSet tableIds, int maxBytes) {
         ChangeWriter rows = new ChangeWriter();
         BatchCounters counters = BatchCounters.readFrom(store);
-        rows.startCommit(
+        rows.startCommit(new CommitHeader(
                 counters.timeMs(),
                 counters.lastId(),
-                Math.max(ChangeSource.readWriterVersion(store), counters.catalogVersion()));
+                Math.max(ChangeSource.readWriterVersion(store), counters.catalogVersion())));
         var visitor = new RowStore.RowVisitor() {
             @Nullable
             SnapshotKey nextKey;

@@ -2,12 +2,15 @@ package io.hotshard.engine.history;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.history.HistoryTable.LoggedCheck;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link LocalHistory} has logged, on any replica. */
 public final class StoredHistory {
@@ -29,6 +32,12 @@ public final class StoredHistory {
         return position.isInSameTerm(termEnd) && position.lastId() <= termEnd.lastId();
     }
 
+    /** Returns {@link WitnessCheck#isSuspended} as the leader of the last batch has logged it. */
+    public static boolean isSuspended(RowStore rows) {
+        ByteReader row = findRow(rows, RowKind.WITNESS_CHECK, 0);
+        return row != null && Codecs.getCodec(LoggedCheck.class).decode(row).state() != WitnessCheckState.CHECKED;
+    }
+
     /** Returns whether a row holds the start of the term whose first batch writes it. */
     public static boolean isTermStartRow(int tableId, long firstKey) {
         return tableId == SystemTables.HISTORY && firstKey == RowKind.LATEST_TERM.ordinal();
@@ -45,10 +54,13 @@ public final class StoredHistory {
     }
 
     private static HistoryPosition readRow(RowStore rows, RowKind kind, long key) {
+        ByteReader row = findRow(rows, kind, key);
+        return row == null ? HistoryPosition.NONE : HistoryPosition.decode(row);
+    }
+
+    private static @Nullable ByteReader findRow(RowStore rows, RowKind kind, long key) {
         ByteWriter value = new ByteWriter();
         int length = rows.get(SystemTables.PARTITION_HASH, SystemTables.HISTORY, kind.ordinal(), key, value);
-        return length == RowStore.ABSENT
-                ? HistoryPosition.NONE
-                : HistoryPosition.decode(new ByteReader(value.getArray(), 0, length));
+        return length == RowStore.ABSENT ? null : new ByteReader(value.getArray(), 0, length);
     }
 }

@@ -22,6 +22,7 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -60,6 +61,7 @@ final class Lender {
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
     private final OwnedRows ownedRows;
+    private final LentPartitions lentPartitions;
     private final List<OwnedRow> returnedRows = new ArrayList<>();
 
     private final List<Loan> unloggedLoans = new ArrayList<>();
@@ -96,6 +98,7 @@ final class Lender {
         this.effects = effects;
         this.rows = effects.getRows();
         this.ownedRows = new OwnedRows(this, rows);
+        this.lentPartitions = new LentPartitions(this, timestamps);
         this.metadata = metadata;
         this.epochs = epochs;
         this.timestamps = timestamps;
@@ -128,6 +131,7 @@ final class Lender {
         }
         if (!loansById.containsKey(loan.loanId)) {
             addLoan(loan);
+            loan.streamLentKeys().forEach(key -> lentPartitions.addLentRow(key, loan.loanId));
             logLoan(loan);
             recallLoan(loan);
             restoredLoanCount++;
@@ -171,6 +175,19 @@ final class Lender {
         return ownedRows;
     }
 
+    LentPartitions getLentPartitions() {
+        return lentPartitions;
+    }
+
+    Collection<Loan> getLoans() {
+        return loansById.values();
+    }
+
+    /** Returns an ID that no present loan exceeds, and every later one does. */
+    long getLastId() {
+        return metadata.getLastId();
+    }
+
     void checkInvariants() {
         assert unsentLoan == null && returnedRows.isEmpty() : "an operation has ended without its grants";
         loansById.values().forEach(loan -> {
@@ -178,6 +195,7 @@ final class Lender {
                     : "loanId=" + loan.loanId + " has no lent row, or is not counted for its borrower";
         });
         ownedRows.checkInvariants();
+        lentPartitions.checkInvariants();
     }
 
     int countLentRows() {
@@ -230,7 +248,7 @@ final class Lender {
     private boolean requestRow(ShardLink link, Acquire acquire, int rowIndex) {
         KeyInterval key = acquire.keys().readKey(rowIndex, messageKey);
         OwnedRow row = ownedRows.findBusyRow(key);
-        if (row == null && !isHeldByScan(key, acquire.timestamp())) {
+        if (row == null && !isHeld(key, acquire.timestamp())) {
             lendRow(link, acquire, rowIndex, key, List.of());
         } else if (row != null && row.isLent() && isRepetition(row.loan, link, acquire)) {
             return true;
@@ -263,7 +281,7 @@ final class Lender {
             }
         }
         if (ownedRows.findBlockingInterval(interval, acquire.timestamp()) == null
-                && !isHeldByScan(interval, acquire.timestamp())) {
+                && !isHeld(interval, acquire.timestamp())) {
             lendRow(link, acquire, rowIndex, interval, busyRows);
         } else if (acquire.canWait()) {
             addIntervalWaiter(interval, new Waiter(link, link.getTerm(), acquire, rowIndex), busyRows);
@@ -379,6 +397,9 @@ final class Lender {
         for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             KeyInterval key = loan.keys.readKey(index, messageKey);
+            if (lentPartitions.removeLentRow(key.partitionHash, loan.loanId)) {
+                links.closeBatchEarly();
+            }
             returningShardId = loan.borrowerShardId;
             returned.applyChanges(key, effects, changeRecorder);
             boolean isTracked = (loan.trackedRowMask & (1L << index)) != 0;
@@ -414,6 +435,23 @@ final class Lender {
         sendGrant();
     }
 
+    /** Lends the rows for which calls have waited during gap. */
+    void serveWaiters(LentPartitions.Sample gap) {
+        gap.tableIds.stream().forEach(tableId -> listRowsOfTable(gap, tableId).forEach(this::serveWaiters));
+        sendGrant();
+    }
+
+    /** Makes the calls that are younger than gap yield its partition's rows, since they cannot get further ones. */
+    void reportContention(LentPartitions.Sample gap) {
+        gap.tableIds.stream()
+                .forEach(tableId ->
+                        listRowsOfTable(gap, tableId).forEach(row -> reportContention(row, gap.gapTimestamp)));
+    }
+
+    private List<OwnedRow> listRowsOfTable(LentPartitions.Sample sample, int tableId) {
+        return ownedRows.listRowsOfTable(new KeyView().setKey(sample.partitionHash, tableId, 0, 0));
+    }
+
     /** Gives a row that is not lent to its oldest waiter, or stops tracking it if no call needs it. */
     private void serveWaiters(OwnedRow row) {
         if (!row.isSingleKey() && row.loan == null && row.hasWaiters()) {
@@ -425,10 +463,7 @@ final class Lender {
                 }
             }
         }
-        while (row.loan == null
-                && row.hasWaiters()
-                && !row.isRetained()
-                && !isHeldByScan(row, row.getContenderTimestamp())) {
+        while (row.loan == null && row.hasWaiters() && !row.isRetained() && !isHeld(row, row.getContenderTimestamp())) {
             Waiter waiter = row.takeOldestWaiter();
             if (waiter.borrowerTerm() == waiter.link().getTerm()) {
                 links.closeBatchEarly();
@@ -443,6 +478,11 @@ final class Lender {
                 ownedRows.removeRow(row);
             }
         }
+    }
+
+    /** Returns whether a free row must not be lent to a call with timestamp. */
+    private boolean isHeld(KeyView key, long timestamp) {
+        return isHeldByScan(key, timestamp) || lentPartitions.isHeldByGap(key, timestamp);
     }
 
     /** Returns whether a parked scan of this table and partition is older than timestamp. */
@@ -509,6 +549,7 @@ final class Lender {
             unsentLoan = loan;
         }
         loan.rowMask |= 1L << rowIndex;
+        lentPartitions.addLentRow(key, loan.loanId);
         byte[] encodedKeys = key.isSingleKey() ? null : excludedKeys.encodeKeys(key, rows, busyRows);
         if (encodedKeys != null) {
             loan.setExcludedKeys(rowIndex, encodedKeys);

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.KeyView;
 import io.hotshard.engine.key.RowKey;
+import java.util.BitSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,11 @@ final class Loan {
     Stream<KeyInterval> streamLentKeys() {
         return LongStream.iterate(rowMask, mask -> mask != 0, mask -> mask & (mask - 1))
                 .mapToObj(mask -> keys.readKey(Long.numberOfTrailingZeros(mask), new KeyInterval()));
+    }
+
+    /** Returns the partition of each lent row of tableIds. */
+    Stream<Long> streamLentHashes(BitSet tableIds) {
+        return streamLentKeys().filter(key -> tableIds.get(key.tableId)).map(key -> key.partitionHash);
     }
 
     void encode(ByteWriter writer) {

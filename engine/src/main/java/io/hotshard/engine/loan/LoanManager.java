@@ -17,6 +17,7 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +135,22 @@ public final class LoanManager {
     /** Returns the least ID of a loan of range's rows, Long.MAX_VALUE if there is none, or 0 while they are unknown. */
     public long findOldestLoanId(ShardRange range) {
         return fences.isPending() ? 0 : lender.findOldestLoanId(range);
+    }
+
+    /**
+     * Returns whether each partition in range that has a lent row of tableIds now has since ended a batch without any. Returns
+     * null while the loans are unknown. It must run between batches.
+     */
+    public @Nullable BooleanSupplier watchLentPartitions(ShardRange range, BitSet tableIds) {
+        Stream<Long> lentHashes = lender.getLoans().stream().flatMap(loan -> loan.streamLentHashes(tableIds));
+        return fences.isPending()
+                ? null
+                : lender.getLentPartitions().watchPartitions(lentHashes.filter(range::containsHash));
+    }
+
+    /** Must follow the end of each batch. */
+    public void handleClosedBatch() {
+        lender.getLentPartitions().handleClosedBatch();
     }
 
     /** Returns whether a row of key's table and partition, absent ones included, is lent, claimed or waited for. */
@@ -537,6 +555,7 @@ public final class LoanManager {
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);
+        lender.getLentPartitions().runTimers(nowNs);
         fences.runDeferredActions();
         for (Reservation reservation : timedReservations) {
             reservation.checkExpiry(nowNs);

@@ -79,7 +79,7 @@ public final class MoveTable {
     /** See {@link RangeStatus#lostArrivals}. */
     record LostArrivals(List<ShardRange> ranges) {}
 
-    /** The latest moves that this shard has activated, newest first. */
+    /** At key 0, the latest moves that this shard has activated, newest first. At a move's ID, the earlier ones with that ID. */
     record Arrivals(List<StoredMoves.Arrival> arrivals) {}
 
     /** The shards of that backup whose chunks have committed on all shards. One shard logs them for the cluster. */
@@ -113,6 +113,10 @@ public final class MoveTable {
         this.effects = effects;
     }
 
+    RowStore getRows() {
+        return effects.getRows();
+    }
+
     <R extends Record> @Nullable R readRecord(Class<R> type) {
         return readRecord(type, 0);
     }
@@ -121,10 +125,10 @@ public final class MoveTable {
         return readRecord(effects.getRows(), type, shardId);
     }
 
-    static <R extends Record> @Nullable R readRecord(RowStore rows, Class<R> type, int shardId) {
+    static <R extends Record> @Nullable R readRecord(RowStore rows, Class<R> type, long secondKey) {
         ByteWriter value = new ByteWriter();
         int length =
-                rows.get(SystemTables.PARTITION_HASH, SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
+                rows.get(SystemTables.PARTITION_HASH, SystemTables.MOVES, RECORD_TYPES.indexOf(type), secondKey, value);
         return length == RowStore.ABSENT ? null : Codecs.getCodec(type).decode(new ByteReader(value.toByteArray()));
     }
 
@@ -140,13 +144,13 @@ public final class MoveTable {
     }
 
     /** Deletes the row if record is null. */
-    <R extends Record> void writeRecord(Class<R> type, int shardId, @Nullable R record) {
+    <R extends Record> void writeRecord(Class<R> type, long secondKey, @Nullable R record) {
         if (record == null) {
-            effects.deleteSystemRow(SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId);
+            effects.deleteSystemRow(SystemTables.MOVES, RECORD_TYPES.indexOf(type), secondKey);
         } else {
             ByteWriter value = new ByteWriter();
             Codecs.getCodec(type).encode(record, value);
-            effects.putSystemRow(SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
+            effects.putSystemRow(SystemTables.MOVES, RECORD_TYPES.indexOf(type), secondKey, value);
         }
     }
 }

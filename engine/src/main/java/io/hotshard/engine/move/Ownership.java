@@ -54,8 +54,7 @@ public final class Ownership {
         this.directory = directory;
         this.routes = directory.getRangeMap();
         this.recoveryEpoch = Terms.getRecoveryEpoch(term);
-        Recovered recovered = table.readRecord(Recovered.class);
-        recovering = recoveryEpoch != (recovered == null ? 0 : recovered.recoveryEpoch());
+        recovering = ServingState.isRecovering(table.getRows(), term);
         readClaims(initialDirectory).forEach(claims::putClaim);
         localRanges = claims.createRangeMap();
         ownedHashes = OwnedHashes.create(localRanges, shardId);
@@ -63,8 +62,12 @@ public final class Ownership {
         if (partners != null) {
             partnerShardIds.addAll(partners.shardIds());
         }
-        restoring = hasUnfinishedRestore();
-        frozenRange = recovering || restoring ? ALL_HASHES : null;
+        restoring = ServingState.isRestoring(table.getRows());
+        frozenRange = getServingState() == ServingState.SERVING ? null : ALL_HASHES;
+    }
+
+    public ServingState getServingState() {
+        return ServingState.selectState(suspended, recovering, restoring);
     }
 
     public ResultEpochs getResultEpochs() {
@@ -108,7 +111,7 @@ public final class Ownership {
      * one, to this one again while it is frozen or recovering, or to NO_SHARD if this shard never owned it.
      */
     public ShardRange findRedirect(long partitionHash) {
-        if (recovering || restoring || suspended) {
+        if (getServingState() != ServingState.SERVING) {
             // A wider range would overwrite the sender's routes to other shards.
             return new ShardRange(partitionHash, partitionHash, shardId);
         }
@@ -138,7 +141,7 @@ public final class Ownership {
 
     /** Stops serving range for the last step of its move, or with null, resumes. */
     void setFrozenRange(@Nullable ShardRange range) {
-        frozenRange = restoring || suspended ? ALL_HASHES : range;
+        frozenRange = getServingState() == ServingState.SERVING ? range : ALL_HASHES;
         epoch++;
     }
 
@@ -149,8 +152,8 @@ public final class Ownership {
 
     /** Stops or resumes serving, after a change of the {@link Restore} record. */
     void observeRestore() {
-        restoring = hasUnfinishedRestore();
-        setFrozenRange(recovering ? ALL_HASHES : null);
+        restoring = ServingState.isRestoring(table.getRows());
+        setFrozenRange(null);
     }
 
     /** Returns whether the shard serves nothing, because it may have lost commits. */
@@ -161,12 +164,7 @@ public final class Ownership {
     /** No range may be frozen for a move. */
     void setSuspended(boolean value) {
         suspended = value;
-        setFrozenRange(recovering ? ALL_HASHES : null);
-    }
-
-    private boolean hasUnfinishedRestore() {
-        Restore restore = table.readRecord(Restore.class);
-        return restore != null && !restore.isFinished();
+        setFrozenRange(null);
     }
 
     Directory getDirectory() {

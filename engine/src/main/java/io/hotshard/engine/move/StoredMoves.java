@@ -11,39 +11,51 @@ import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.RangeCursor.Handoff;
 import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of {@link MoveTable} by which the change feed follows a range, on any replica. */
 public final class StoredMoves {
-    private static final int MAX_ARRIVAL_COUNT = 256;
+    /** Release 0.4.0 reads only the record of the latest arrivals, and has dropped the earlier ones. */
+    private static final int MAX_LATEST_ARRIVAL_COUNT = 256;
+
+    private static final long LATEST_ARRIVALS_KEY = 0;
 
     /** The first batch after the entry at logIndex, and after position, has activated a move. */
     public record Arrival(int sourceShardId, long moveId, long logIndex, HistoryPosition position) {}
 
     private StoredMoves() {}
 
+    /** No arrival is ever deleted, since the leader does not know how much log the other replicas retain. */
     static void recordArrival(MoveTable table, Arrival arrival) {
-        Arrivals stored = table.readRecord(Arrivals.class);
-        Stream<Arrival> earlier = stored == null ? Stream.of() : stored.arrivals().stream();
-        table.writeRecord(
-                Arrivals.class,
-                new Arrivals(Stream.concat(Stream.of(arrival), earlier)
-                        .limit(MAX_ARRIVAL_COUNT)
-                        .toList()));
+        List<Arrival> latest = listWithArrival(table, LATEST_ARRIVALS_KEY, arrival);
+        if (latest.size() > MAX_LATEST_ARRIVAL_COUNT) {
+            Arrival oldest = latest.removeLast();
+            table.writeRecord(
+                    Arrivals.class, oldest.moveId, new Arrivals(listWithArrival(table, oldest.moveId, oldest)));
+        }
+        table.writeRecord(Arrivals.class, LATEST_ARRIVALS_KEY, new Arrivals(latest));
+    }
+
+    private static List<Arrival> listWithArrival(MoveTable table, long key, Arrival arrival) {
+        List<Arrival> arrivals = new ArrayList<>(readArrivals(table.getRows(), key));
+        arrivals.addFirst(arrival);
+        return arrivals;
     }
 
     public static @Nullable Arrival findArrival(RowStore rows, Handoff handoff) {
-        return readArrivals(rows).stream()
+        return Stream.of(LATEST_ARRIVALS_KEY, handoff.moveId())
+                .flatMap(key -> readArrivals(rows, key).stream())
                 .filter(arrival -> handoff.equals(new Handoff(arrival.sourceShardId, arrival.moveId)))
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Returns whether later arrivals can have displaced one. */
+    /** Returns whether release 0.4.0 can have dropped an arrival. */
     public static boolean hasDroppedArrivals(RowStore rows) {
-        return readArrivals(rows).size() == MAX_ARRIVAL_COUNT;
+        return readArrivals(rows, LATEST_ARRIVALS_KEY).size() == MAX_LATEST_ARRIVAL_COUNT;
     }
 
     /** Returns whether a later batch can activate handoff, which has moved range. */
@@ -87,8 +99,8 @@ public final class StoredMoves {
         return MoveTable.decodeRecord(MoveTable.Restore.class, tableId, firstKey, value) != null;
     }
 
-    private static List<Arrival> readArrivals(RowStore rows) {
-        Arrivals stored = MoveTable.readRecord(rows, Arrivals.class, 0);
+    private static List<Arrival> readArrivals(RowStore rows, long key) {
+        Arrivals stored = MoveTable.readRecord(rows, Arrivals.class, key);
         return stored == null ? List.of() : stored.arrivals();
     }
 }

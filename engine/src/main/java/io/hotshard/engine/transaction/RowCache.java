@@ -61,7 +61,12 @@ public final class RowCache {
         private @Nullable Entry nextChangedEntry;
 
         private boolean changed;
+
+        /** Whether dirtyEntries has this entry. */
         private boolean dirty;
+
+        /** Whether the store lacks committedRow. A row that the write set has stored can return to a dirty entry. */
+        private boolean isUnstored;
 
         private Entry(Table<?> table, long partitionId, long partitionHash, long firstKey, long secondKey) {
             this.table = table;
@@ -156,6 +161,7 @@ public final class RowCache {
         raiseMaxBytes(entry, (int) maxBytes);
         entry.row = copy;
         entry.committedRow = copy;
+        entry.isUnstored = false;
     }
 
     /** Changes entry for the running function. Returns false if row must go to the write set instead. */
@@ -221,6 +227,7 @@ public final class RowCache {
         for (Entry entry = firstChangedEntry; entry != null; entry = entry.nextChangedEntry) {
             entry.committedRow = entry.row;
             entry.changed = false;
+            entry.isUnstored = true;
             if (!entry.dirty) {
                 entry.dirty = true;
                 dirtyBytes += entry.maxBytes;
@@ -252,7 +259,7 @@ public final class RowCache {
         for (int index = 0; index < dirtyEntries.size(); index++) {
             Entry entry = dirtyEntries.get(index);
             entry.dirty = false;
-            if (entry.committedRow != null) {
+            if (entry.isUnstored && entry.committedRow != null) {
                 int length = encodeRow(entry.table, entry.committedRow);
                 effects.putRow(
                         entry.partitionHash,

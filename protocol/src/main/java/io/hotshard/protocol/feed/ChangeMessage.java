@@ -7,12 +7,16 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The body of a CHANGES frame: {@code kind:1 requestId:4}, and the message's other components. A reply repeats requestId. */
+/**
+ * The body of a CHANGES frame: {@code kind:1 requestId:4}, and the message's other components. A reply repeats requestId.
+ * The components that concern loans come last. Release 0.4.0 omits and ignores them.
+ */
 public sealed interface ChangeMessage {
     enum Kind {
         LOCATE,
@@ -25,16 +29,67 @@ public sealed interface ChangeMessage {
 
     int requestId();
 
-    /** Asks the leader for the {@link Present}. */
-    record Locate(int requestId) implements ChangeMessage {}
+    /** Asks the leader for the {@link Present}, which waits for the lent rows of these tables in slice. */
+    record Locate(int requestId, BitSet loanTableIds, ShardRange slice) implements ChangeMessage {
+        /** Selects all loans. */
+        public Locate(int requestId) {
+            this(requestId, createAllTableIds(), RangeMap.UNASSIGNED.findRange(0));
+        }
+    }
 
-    /** The log through logIndex has committed, has all that the shard acknowledged before the request, and has these claims. */
-    record Present(int requestId, long logIndex, HistoryPosition position, List<ShardRange> claims)
+    /**
+     * The log through logIndex has committed, has all changes that were acknowledged before the request, and has these claims.
+     *
+     * @param replayStart if not null, it precedes each loan that withholds changes at logIndex, and covers the request's slice
+     */
+    record Present(
+            int requestId,
+            long logIndex,
+            HistoryPosition position,
+            List<ShardRange> claims,
+            @Nullable RangeCursor replayStart)
             implements ChangeMessage {}
+
+    /**
+     * Asks for the {@link LoanUpdate}s of a page.
+     *
+     * @param tableIds the tables whose loans count
+     * @param replayEnds the positions beyond which ranges must not advance, which the replica also checks against its history
+     * @param pausesSnapshot whether the replica must scan no rows
+     */
+    record LoanOptions(BitSet tableIds, List<RangeCursor> replayEnds, boolean pausesSnapshot) {
+        private void encode(ByteWriter writer) {
+            writer.writeSizedBytes(tableIds.toByteArray());
+            writer.writeBoolean(pausesSnapshot);
+            if (!replayEnds.isEmpty()) {
+                RangeCursor.encodeList(replayEnds, writer);
+            }
+        }
+
+        private static LoanOptions decode(ByteReader reader) {
+            BitSet tableIds = readTableIds(reader);
+            boolean pausesSnapshot = reader.readBoolean();
+            return new LoanOptions(
+                    tableIds, reader.hasRemaining() ? RangeCursor.decodeList(reader) : List.of(), pausesSnapshot);
+        }
+    }
 
     /** Asks any replica for the {@link Page} that follows ranges. It waits up to maxWaitMs for an entry. */
-    record Read(int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, int maxCost)
-            implements ChangeMessage {}
+    record Read(
+            int requestId,
+            BitSet tableIds,
+            List<RangeCursor> ranges,
+            int maxBytes,
+            int maxWaitMs,
+            int maxCost,
+            @Nullable LoanOptions loans)
+            implements ChangeMessage {
+        /** Asks for no loan updates. */
+        public Read(
+                int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, int maxCost) {
+            this(requestId, tableIds, ranges, maxBytes, maxWaitMs, maxCost, null);
+        }
+    }
 
     /**
      * The changes that answer a request.
@@ -42,9 +97,16 @@ public sealed interface ChangeMessage {
      * @param ranges replace those of the request
      * @param hasMore whether the replica has left entries or rows for the next request
      * @param changes the output of a {@link ChangeWriter}
+     * @param loanUpdates null unless the request has asked for them, and cluster version 3 is active
      */
     @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
-    record Page(int requestId, List<RangeCursor> ranges, int cost, boolean hasMore, byte[] changes)
+    record Page(
+            int requestId,
+            List<RangeCursor> ranges,
+            int cost,
+            boolean hasMore,
+            byte[] changes,
+            @Nullable List<LoanUpdate> loanUpdates)
             implements ChangeMessage {}
 
     /** The redirect of CURSOR_EXPIRED and HISTORY_LOST is the range that has failed. */
@@ -60,8 +122,10 @@ public sealed interface ChangeMessage {
             writeHeader(writer, Kind.PRESENT);
             writer.writeVarLong(present.logIndex);
             present.position.encode(writer);
-            writer.writeVarLong(present.claims.size());
-            present.claims.forEach(claim -> claim.encode(writer));
+            ShardRange.encodeList(present.claims, writer);
+            if (present.replayStart != null) {
+                RangeCursor.encodeList(List.of(present.replayStart), writer);
+            }
         } else if (this instanceof Read read) {
             writeHeader(writer, Kind.READ);
             writer.writeSizedBytes(read.tableIds.toByteArray());
@@ -69,20 +133,28 @@ public sealed interface ChangeMessage {
             writer.writeVarLong(read.maxBytes);
             writer.writeVarLong(read.maxWaitMs);
             writer.writeVarLong(read.maxCost);
+            if (read.loans != null) {
+                read.loans.encode(writer);
+            }
         } else if (this instanceof Page page) {
             writeHeader(writer, Kind.PAGE);
             RangeCursor.encodeList(page.ranges, writer);
             writer.writeVarLong(page.cost);
             writer.writeBoolean(page.hasMore);
             writer.writeSizedBytes(page.changes);
+            if (page.loanUpdates != null) {
+                LoanUpdate.encodeList(page.loanUpdates, writer);
+            }
         } else if (this instanceof Failure failure) {
             writeHeader(writer, Kind.FAILURE);
             failure.error.encode(writer);
         } else if (this instanceof CostRefusal refusal) {
             writeHeader(writer, Kind.COST_REFUSAL);
             writer.writeVarLong(refusal.cost);
-        } else {
+        } else if (this instanceof Locate locate) {
             writeHeader(writer, Kind.LOCATE);
+            writer.writeSizedBytes(locate.loanTableIds.toByteArray());
+            locate.slice.encode(writer);
         }
         return writer.toByteArray();
     }
@@ -97,32 +169,46 @@ public sealed interface ChangeMessage {
         Kind kind = reader.readEnum(Kind.values());
         int requestId = reader.readInt();
         return switch (kind) {
-            case LOCATE -> new Locate(requestId);
+            case LOCATE ->
+                reader.hasRemaining()
+                        ? new Locate(requestId, readTableIds(reader), ShardRange.decode(reader))
+                        : new Locate(requestId);
             case PRESENT ->
                 new Present(
                         requestId,
                         reader.readVarLong(),
                         HistoryPosition.decode(reader),
-                        IntStream.range(0, reader.readLength())
-                                .mapToObj(index -> ShardRange.decode(reader))
-                                .toList());
+                        ShardRange.decodeList(reader),
+                        reader.hasRemaining() ? RangeCursor.decodeList(reader).get(0) : null);
             case READ ->
                 new Read(
                         requestId,
-                        BitSet.valueOf(reader.readSizedBytes()).get(0, Table.MAX_ID + 1),
+                        readTableIds(reader),
                         RangeCursor.decodeList(reader),
                         reader.readVarInt(),
                         reader.readVarInt(),
-                        reader.readVarInt());
+                        reader.readVarInt(),
+                        reader.hasRemaining() ? LoanOptions.decode(reader) : null);
             case PAGE ->
                 new Page(
                         requestId,
                         RangeCursor.decodeList(reader),
                         reader.readVarInt(),
                         reader.readBoolean(),
-                        reader.readSizedBytes());
+                        reader.readSizedBytes(),
+                        reader.hasRemaining() ? LoanUpdate.decodeList(reader) : null);
             case FAILURE -> new Failure(requestId, CallError.decode(reader));
             case COST_REFUSAL -> new CostRefusal(requestId, reader.readVarInt());
         };
+    }
+
+    private static BitSet readTableIds(ByteReader reader) {
+        return BitSet.valueOf(reader.readSizedBytes()).get(0, Table.MAX_ID + 1);
+    }
+
+    private static BitSet createAllTableIds() {
+        BitSet tableIds = new BitSet();
+        tableIds.set(0, Table.MAX_ID + 1);
+        return tableIds;
     }
 }

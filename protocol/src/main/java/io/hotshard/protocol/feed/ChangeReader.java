@@ -15,12 +15,15 @@ public final class ChangeReader {
     private int tableId;
     private long firstKey;
     private long secondKey;
-    private long timeMs;
-    private long commitId;
-    private long catalogVersion;
+    private CommitHeader commit = CommitHeader.NONE;
 
     public ChangeReader(byte[] changes) {
-        reader = new ByteReader(changes);
+        this(changes, 0, changes.length);
+    }
+
+    /** A commit must start at offset. */
+    public ChangeReader(byte[] changes, int offset, int length) {
+        reader = new ByteReader(changes, offset, length);
     }
 
     /** Returns false at the end. */
@@ -29,9 +32,7 @@ public final class ChangeReader {
             return false;
         }
         if (trySkipMarker(ChangeWriter.COMMIT)) {
-            timeMs = reader.readLong();
-            commitId = reader.readLong();
-            catalogVersion = reader.readSignedVarLong();
+            commit = CommitHeader.decode(reader);
         }
         if (trySkipMarker(ChangeWriter.PARTITION)) {
             partitionHash = reader.readLong();
@@ -80,17 +81,21 @@ public final class ChangeReader {
         return value;
     }
 
+    public CommitHeader getCommit() {
+        return commit;
+    }
+
     public long getTimeMs() {
-        return timeMs;
+        return commit.timeMs();
     }
 
     public long getCommitId() {
-        return commitId;
+        return commit.commitId();
     }
 
     /** Returns the newest version of the application that can have written the row. */
     public long getCatalogVersion() {
-        return catalogVersion;
+        return commit.catalogVersion();
     }
 
     private boolean trySkipMarker(int marker) {

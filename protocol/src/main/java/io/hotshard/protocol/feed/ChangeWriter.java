@@ -1,6 +1,7 @@
 package io.hotshard.protocol.feed;
 
 import io.hotshard.api.ChangeType;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.ShardRange;
 
@@ -19,7 +20,8 @@ public final class ChangeWriter {
     static final int PARTITION = 17;
 
     private final ByteWriter writer = new ByteWriter();
-    private final ByteWriter unwrittenCommit = new ByteWriter();
+    private CommitHeader commit = CommitHeader.NONE;
+    private boolean isCommitWritten;
     private long currentPartitionHash;
 
     public static byte[] encodeReset(ShardRange range) {
@@ -31,19 +33,19 @@ public final class ChangeWriter {
     }
 
     /** Must precede the first row. It takes no space unless a row follows. */
-    public void startCommit(long timeMs, long commitId, long catalogVersion) {
-        unwrittenCommit.clear();
-        unwrittenCommit.writeByte(COMMIT);
-        unwrittenCommit.writeLong(timeMs);
-        unwrittenCommit.writeLong(commitId);
-        unwrittenCommit.writeSignedVarLong(catalogVersion);
+    public void startCommit(CommitHeader newCommit) {
+        commit = newCommit;
+        isCommitWritten = false;
     }
 
     /** Writes all of a row but its value, for which {@link #writeValue} must follow. */
     public void writeKey(ChangeType type, long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (unwrittenCommit.getLength() > 0 || partitionHash != currentPartitionHash) {
-            writer.writeBytes(unwrittenCommit.getArray(), 0, unwrittenCommit.getLength());
-            unwrittenCommit.clear();
+        if (!isCommitWritten || partitionHash != currentPartitionHash) {
+            if (!isCommitWritten) {
+                writer.writeByte(COMMIT);
+                commit.encode(writer);
+                isCommitWritten = true;
+            }
             currentPartitionHash = partitionHash;
             writer.writeByte(PARTITION);
             writer.writeLong(partitionHash);
@@ -58,9 +60,33 @@ public final class ChangeWriter {
         writer.writeSizedBytes(value, offset, length);
     }
 
-    /** Appends the changes of other. A further row needs a new commit. */
+    /** Writes the current row of change as a part of rowCommit. */
+    public void copyRow(ChangeReader change, CommitHeader rowCommit) {
+        if (!rowCommit.equals(commit)) {
+            startCommit(rowCommit);
+        }
+        writeKey(
+                change.getType(),
+                change.getPartitionHash(),
+                change.getTableId(),
+                change.getFirstKey(),
+                change.getSecondKey());
+        ByteReader value = change.getValue();
+        writeValue(value.getArray(), value.getPosition(), value.getRemainingBytes());
+    }
+
     public void appendChanges(ChangeWriter other) {
-        writer.writeBytes(other.writer.getArray(), 0, other.writer.getLength());
+        appendChanges(other.writer.getArray(), 0, other.writer.getLength());
+    }
+
+    /** Appends encoded changes that start with a commit. */
+    public void appendChanges(byte[] changes, int offset, int length) {
+        writer.writeBytes(changes, offset, length);
+        isCommitWritten = false;
+    }
+
+    public int getLength() {
+        return writer.getLength();
     }
 
     public byte[] toByteArray() {

@@ -6,6 +6,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,39 @@ public record RangeCursor(
             key = SnapshotKey.createPartitionStart(firstHash);
         }
         return new RangeCursor(new ShardRange(firstHash, lastHash, other.shardId()), logIndex, position, handoff, key);
+    }
+
+    /** Returns this cursor for the hashes that other lacks, in ascending order. */
+    private List<RangeCursor> subtractRange(ShardRange other) {
+        List<RangeCursor> parts = new ArrayList<>();
+        if (range.firstHash() < other.firstHash()) {
+            parts.add(intersectWith(new ShardRange(Long.MIN_VALUE, other.firstHash() - 1, range.shardId())));
+        }
+        if (range.lastHash() > other.lastHash()) {
+            parts.add(intersectWith(new ShardRange(other.lastHash() + 1, Long.MAX_VALUE, range.shardId())));
+        }
+        return parts;
+    }
+
+    /** Returns cursors for the hashes that other lacks, in the same order. */
+    public static List<RangeCursor> subtractRange(List<RangeCursor> cursors, ShardRange other) {
+        return cursors.stream()
+                .flatMap(cursor -> cursor.subtractRange(other).stream())
+                .toList();
+    }
+
+    public static List<RangeCursor> sortByHash(List<RangeCursor> cursors) {
+        return cursors.stream()
+                .sorted(Comparator.comparingLong(cursor -> cursor.range.firstHash()))
+                .toList();
+    }
+
+    /** Returns the one of cursors whose range has partitionHash, or null. */
+    public static @Nullable RangeCursor findByHash(List<RangeCursor> cursors, long partitionHash) {
+        return cursors.stream()
+                .filter(cursor -> cursor.range.containsHash(partitionHash))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns one cursor that is equivalent to this one and a later one of the same shard, or null. */

@@ -18,6 +18,8 @@ import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.protocol.feed.ChangeReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** Writes changes as JSON Lines without running application code. A row looks as it does in an export. */
@@ -33,8 +35,12 @@ public final class ChangeJsonWriter {
     /** Decodes as the default of any appended component. */
     private static final byte[] DEFAULT_VALUE = new byte[64 * 1024];
 
-    /** keyIndex is 0 for the partition ID, and -1 for a part of the value. */
-    private record Column(SerializableString name, ValueSchema schema, int keyIndex) {}
+    /** keyIndex is 0 for the partition ID, and -1 for a part of the value. A withdrawn field is omitted unless a row has it. */
+    private record Column(SerializableString name, ValueSchema schema, int keyIndex, boolean isWithdrawn) {
+        Column(ValueSchema schema, int keyIndex, boolean isWithdrawn) {
+            this(new SerializedString(schema.name()), schema, keyIndex, isWithdrawn);
+        }
+    }
 
     private record Layout(
             SerializableString tableName,
@@ -68,21 +74,27 @@ public final class ChangeJsonWriter {
         };
     }
 
-    /** Sets the declaration by which the later changes of a table are decoded. history has the constants that a rollback has withdrawn. */
+    /** Sets the declaration by which the later changes of a table are decoded. history has the fields and constants that a rollback has withdrawn. */
     public void setTable(Table<?> table, List<Schema> history) {
         List<String> keyNames = table.getKeyLayout().getComponents().stream()
                 .map(RecordSchema.Component::getName)
                 .toList();
-        List<Column> columns = ValueSchema.describeRow(table, history).children().stream()
-                .map(schema -> new Column(new SerializedString(schema.name()), schema, keyNames.indexOf(schema.name())))
-                .toList();
+        ValueSchema value = ValueSchema.describeStoredValue(table, history);
+        Iterator<ValueSchema> storedFields = value.children().iterator();
+        List<Column> columns = new ArrayList<>();
+        for (ValueSchema declared :
+                ValueSchema.describeRecord(table.getRowType()).children()) {
+            int keyIndex = keyNames.indexOf(declared.name());
+            columns.add(new Column(keyIndex >= 0 ? declared : storedFields.next(), keyIndex, false));
+        }
+        storedFields.forEachRemaining(withdrawn -> columns.add(new Column(withdrawn, -1, true)));
         layoutsByTableId[table.getId()] = new Layout(
                 new SerializedString(table.getName()),
                 table.getPartitionKind(),
                 table.getKeyLayout(),
                 columns.stream().filter(column -> column.keyIndex >= 0).toList(),
                 columns,
-                ValueSchema.describeRowValue(table.getRowType()));
+                value);
     }
 
     public void writeChange(ChangeReader change) throws IOException {
@@ -96,10 +108,17 @@ public final class ChangeJsonWriter {
         endLine();
     }
 
-    /** Ends a page, and flushes the stream. */
-    public void writeCursor(String cursor) throws IOException {
+    /** Shows a reader that the page continues, with whitespace before the next line's object, and flushes the stream. */
+    public void writeKeepAlive() throws IOException {
+        output.writeRaw(' ');
+        output.flush();
+    }
+
+    /** Ends a page, and flushes the stream. isLast distinguishes the feed's end from a connection that was cut after this line. */
+    public void writeCursor(String cursor, boolean isLast) throws IOException {
         startLine("CURSOR");
         output.writeStringField("cursor", cursor);
+        output.writeBooleanField("isLast", isLast);
         endLine();
         output.flush();
     }
@@ -146,7 +165,7 @@ public final class ChangeJsonWriter {
         for (Column column : columns) {
             if (column.keyIndex >= 0) {
                 writeKey(column, key[column.keyIndex]);
-            } else {
+            } else if (!column.isWithdrawn || value.hasRemaining()) {
                 copyComponent(column, value);
             }
         }

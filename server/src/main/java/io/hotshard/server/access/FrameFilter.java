@@ -107,10 +107,16 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
     }
 
     private static IntStream listTableIds(byte[] frame) {
-        return Frames.getType(frame) == FrameType.EXPORT
-                ? IntStream.of(ExportFrame.decodeFrame(frame).tableId())
-                : ChangeMessage.decodeFrame(frame) instanceof ChangeMessage.Read read
-                        ? read.tableIds().stream()
-                        : IntStream.empty();
+        if (Frames.getType(frame) == FrameType.EXPORT) {
+            return IntStream.of(ExportFrame.decodeFrame(frame).tableId());
+        }
+        if (!(ChangeMessage.decodeFrame(frame) instanceof ChangeMessage.Read read)) {
+            return IntStream.empty();
+        }
+        // A loan update names the partitions of the lent rows.
+        return IntStream.concat(
+                        read.tableIds().stream(),
+                        read.loans() == null ? IntStream.empty() : read.loans().tableIds().stream())
+                .distinct();
     }
 }

@@ -73,7 +73,11 @@ public final class JsonChangeFeed implements AutoCloseable {
                     output.writeChange(change);
                 }
             }
-            output.writeCursor(page.cursor());
+            if (page.isPartial()) {
+                output.writeKeepAlive();
+            } else {
+                output.writeCursor(page.cursor(), page.isLast());
+            }
             if (failsWhenStalled && page.chunks().isEmpty() && !page.isLast()) {
                 feed.requireReadableShard();
             }
@@ -87,9 +91,11 @@ public final class JsonChangeFeed implements AutoCloseable {
 
     /** Writes only a cursor from which a snapshot follows, and then every later change. This feed must not have a snapshot. */
     void writeSnapshotCursor(ChangeJsonWriter output) throws IOException {
-        output.writeCursor(FeedCursor.parseText(feed.readPage(Duration.ZERO).cursor())
-                .restartSnapshot()
-                .formatText());
+        output.writeCursor(
+                FeedCursor.parseText(feed.readPage(Duration.ZERO).cursor())
+                        .restartSnapshot()
+                        .formatText(),
+                true);
     }
 
     /** An older version would omit the fields that minVersion has appended. */

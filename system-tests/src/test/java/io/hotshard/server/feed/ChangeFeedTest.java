@@ -230,6 +230,24 @@ final class ChangeFeedTest {
                 .anyMatch(line -> line.contains("{\"id\":1,\"count\":1,\"color\":\"RED\",\"limit\":0}")));
     }
 
+    @Test
+    void writesTheFieldsThatARollbackHasWithdrawn() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
+        incrementCounter(1);
+        Path jar = CounterJar.BASE.appendField("long", "limit", "7L").buildJar(directory);
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), jar.toString());
+        incrementCounter(2);
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), "--rollback");
+
+        String body = requestChanges("'tables':['counters'],'snapshot':true,'exitWhenIdle':true")
+                .body()
+                .collect(Collectors.joining("\n"));
+
+        assertTrue(body.contains("{\"id\":1,\"count\":1,\"color\":\"RED\"}"), body);
+        assertTrue(body.contains("{\"id\":2,\"count\":1,\"color\":\"RED\",\"limit\":7}"), body);
+        assertTrue(body.endsWith("\"isLast\":true}"), body);
+    }
+
     private String getClusterFilePath() {
         return cluster.getNodeDirectory(0)
                 .path()

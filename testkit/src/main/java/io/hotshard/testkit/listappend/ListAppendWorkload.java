@@ -5,6 +5,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.testkit.BackupContent;
 import io.hotshard.testkit.CallOutcome;
+import io.hotshard.testkit.FeedState;
 import io.hotshard.testkit.Requests;
 import io.hotshard.testkit.Workload;
 import io.hotshard.testkit.history.Attempt;
@@ -12,6 +13,7 @@ import io.hotshard.testkit.history.Attempt.Status;
 import io.hotshard.testkit.history.CutChecker;
 import io.hotshard.testkit.history.HistoryChecker;
 import io.hotshard.testkit.history.ListKey;
+import io.hotshard.testkit.history.Operation;
 import io.hotshard.testkit.history.Transaction;
 import io.hotshard.testkit.listappend.ListAppendApplication.ListRow;
 import io.hotshard.testkit.listappend.ListAppendApplication.Observations;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Runs random list-append transactions in a simulation, and checks their history. */
 public final class ListAppendWorkload implements Workload {
@@ -87,14 +90,41 @@ public final class ListAppendWorkload implements Workload {
 
     @Override
     public void checkBackup(BackupContent content) {
+        requireNoViolations(CutChecker.findViolations(
+                history, collectLists(content.tables()), content.startNs(), content.isRestored()));
+    }
+
+    /** Adds each state to the history, as a read of all lists of its partition. */
+    @Override
+    public void checkFeedStates(List<FeedState> states) {
+        Map<Long, List<Operation>> scansByHash = generator.generateFinalReads().stream()
+                .flatMap(read -> read.operations().stream())
+                .collect(Collectors.groupingBy(scan ->
+                        ListAppendApplication.GROUP.hashPartition(scan.list().partitionId())));
+        List<Attempt> attempts = new ArrayList<>(history);
+        for (FeedState state : states) {
+            List<Operation> scans = Objects.requireNonNull(scansByHash.get(state.partitionHash()));
+            Map<ListKey, List<Long>> lists = collectLists(state.tables());
+            List<List<Long>> observedLists = scans.stream()
+                    .flatMap(scan -> scan.listObservedKeys().stream())
+                    .map(list -> lists.getOrDefault(list, List.of()))
+                    .toList();
+            Transaction read = new Transaction(scans.getFirst().list().partitionId(), scans);
+            attempts.add(new Attempt(
+                    "feed state " + attempts.size(), read, state.startNs(), Long.MAX_VALUE, Status.OK, observedLists));
+        }
+        requireNoViolations(HistoryChecker.findViolations(attempts));
+    }
+
+    private static Map<ListKey, List<Long>> collectLists(BackupContent.TableExporter tables) {
         Map<ListKey, List<Long>> lists = new LinkedHashMap<>();
         for (Table<ListRow> table : List.of(ListAppendApplication.LENDABLE_LISTS, ListAppendApplication.HOME_LISTS)) {
-            for (ListRow row : content.tables().exportTable(table)) {
+            for (ListRow row : tables.exportTable(table)) {
                 ListKey list = new ListKey(table.isLendable(), row.partitionId(), row.key());
                 lists.computeIfAbsent(list, _ -> new ArrayList<>()).addAll(row.elements());
             }
         }
-        requireNoViolations(CutChecker.findViolations(history, lists, content.startNs(), content.isRestored()));
+        return lists;
     }
 
     private static void requireNoViolations(List<String> violations) {

@@ -1,0 +1,253 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.ChangeType;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.ChangeReader;
+import io.hotshard.protocol.feed.ChangeWriter;
+import io.hotshard.protocol.feed.CommitHeader;
+import io.hotshard.protocol.feed.LoanUpdate;
+import io.hotshard.protocol.feed.RangeCursor;
+import io.hotshard.protocol.feed.SnapshotKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the changes of one shard's unsettled partitions, and releases them as a part of the commit that settles each. See
+ * journal/design/feed-and-loans.md.
+ */
+final class CommitAssembler {
+    /** Each partition with withheld snapshot rows adds two ranges to the consumer's cursor. */
+    private static final int MAX_WITHHELD_SNAPSHOT_COUNT = 16;
+
+    private static final class WithheldChanges {
+        final long firstCommitId;
+
+        /** Null once they are discarded. */
+        @Nullable
+        ChangeWriter rows = new ChangeWriter();
+
+        WithheldChanges(long firstCommitId) {
+            this.firstCommitId = firstCommitId;
+        }
+
+        int getLength() {
+            return rows == null ? 0 : rows.getLength();
+        }
+    }
+
+    /** A commit whose changes were discarded. Those from nextCommitId on are passed on as they are read again. */
+    private record OversizedCommit(long nextCommitId, CommitHeader header) {}
+
+    private final Map<Long, WithheldChanges> withheldByHash = new LinkedHashMap<>();
+
+    /** The first withheld snapshot row of each partition. */
+    private final Map<Long, SnapshotKey> snapshotKeysByHash = new LinkedHashMap<>();
+
+    private OpenLoans loans = new OpenLoans();
+    private Map<Long, OversizedCommit> oversizedByHash = new HashMap<>();
+    private long withheldBytes;
+    private int discardedCount;
+
+    long getWithheldBytes() {
+        return withheldBytes;
+    }
+
+    /** Returns whether {@link #assemblePage} can return null. */
+    boolean hasDiscardedChanges() {
+        return discardedCount > 0;
+    }
+
+    /** Returns whether the output so far can end within a commit. */
+    boolean hasOversizedCommit() {
+        return !oversizedByHash.isEmpty();
+    }
+
+    boolean hasWithheldSnapshot() {
+        return !snapshotKeysByHash.isEmpty();
+    }
+
+    /** During a fence, every partition that changes would have its snapshot withheld. */
+    boolean mustPauseSnapshot() {
+        return snapshotKeysByHash.size() >= MAX_WITHHELD_SNAPSHOT_COUNT
+                || loans.hasFence()
+                || (hasDiscardedChanges()
+                        && snapshotKeysByHash.keySet().stream()
+                                .anyMatch(hash -> Objects.requireNonNull(withheldByHash.get(hash)).rows == null));
+    }
+
+    /** See {@link OpenLoans#getOldestStartNs}. */
+    long getOldestLoanNs() {
+        return loans.getOldestStartNs();
+    }
+
+    /** See {@link OpenLoans#listStartCursors}. */
+    List<RangeCursor> listStartCursors() {
+        return loans.listStartCursors();
+    }
+
+    /** Returns cursors from which the withheld snapshot rows are read again. */
+    List<RangeCursor> rewindSnapshots(List<RangeCursor> cursors) {
+        List<RangeCursor> rewound = cursors;
+        for (SnapshotKey key : snapshotKeysByHash.values()) {
+            RangeCursor cursor = Objects.requireNonNull(RangeCursor.findByHash(rewound, key.partitionHash()));
+            ShardRange partition = new ShardRange(
+                    key.partitionHash(), key.partitionHash(), cursor.range().shardId());
+            rewound = new ArrayList<>(RangeCursor.subtractRange(rewound, partition));
+            rewound.add(cursor.withSnapshotKey(key).intersectWith(partition));
+        }
+        return rewound;
+    }
+
+    /**
+     * Returns the changes to deliver for the page that follows cursors. Returns null if the page releases discarded changes. It
+     * then counts as unread, and this object has forgotten all loans, so a replay must precede it.
+     *
+     * @param isReplay whether the page's commits were delivered before
+     */
+    byte @Nullable [] assemblePage(List<RangeCursor> cursors, ChangeMessage.Page page, boolean isReplay, long nowNs) {
+        loans.startPage(cursors, nowNs);
+        PageOutput output = new PageOutput(isReplay);
+        int offset = 0;
+        for (LoanUpdate update : Objects.requireNonNullElse(page.loanUpdates(), List.<LoanUpdate>of())) {
+            output.addChanges(page.changes(), offset, update.changeOffset());
+            output.applyUpdate(update);
+            offset = update.changeOffset();
+        }
+        output.addChanges(page.changes(), offset, page.changes().length);
+        if (output.newOversizedByHash.isEmpty()) {
+            oversizedByHash = output.remainingOversizedByHash;
+            return output.changes.toByteArray();
+        }
+        oversizedByHash.putAll(output.newOversizedByHash);
+        List.copyOf(withheldByHash.keySet()).forEach(this::removeChanges);
+        loans = new OpenLoans();
+        return null;
+    }
+
+    /** Halves the withheld bytes. It discards the largest partitions, since the release of each costs a replay. */
+    void discardChanges() {
+        long maxBytes = withheldBytes / 2;
+        List<WithheldChanges> partitions = new ArrayList<>(withheldByHash.values());
+        partitions.sort(Comparator.comparingInt(WithheldChanges::getLength));
+        while (withheldBytes > maxBytes) {
+            WithheldChanges largest = partitions.remove(partitions.size() - 1);
+            withheldBytes -= largest.getLength();
+            largest.rows = null;
+            discardedCount++;
+        }
+    }
+
+    /** Forgets a range whose history the consumer cannot continue. */
+    void removeRange(ShardRange range) {
+        loans.removeRange(range);
+        oversizedByHash.keySet().removeIf(range::containsHash);
+        List.copyOf(withheldByHash.keySet()).stream()
+                .filter(range::containsHash)
+                .forEach(this::removeChanges);
+    }
+
+    private void withholdChange(ChangeReader change) {
+        long hash = change.getPartitionHash();
+        ChangeWriter rows =
+                withheldByHash.computeIfAbsent(hash, unused -> new WithheldChanges(change.getCommitId())).rows;
+        if (change.getType() == ChangeType.SNAPSHOT) {
+            snapshotKeysByHash.putIfAbsent(
+                    hash, new SnapshotKey(hash, change.getTableId(), change.getFirstKey(), change.getSecondKey()));
+        }
+        if (rows != null) {
+            int previousLength = rows.getLength();
+            rows.copyRow(change, CommitHeader.NONE);
+            withheldBytes += rows.getLength() - previousLength;
+        }
+    }
+
+    private @Nullable WithheldChanges removeChanges(long partitionHash) {
+        WithheldChanges withheld = withheldByHash.remove(partitionHash);
+        if (withheld != null) {
+            snapshotKeysByHash.remove(partitionHash);
+            withheldBytes -= withheld.getLength();
+            discardedCount -= withheld.rows == null ? 1 : 0;
+        }
+        return withheld;
+    }
+
+    /** The output of one page, which is dropped if that page counts as unread. */
+    private final class PageOutput {
+        final ChangeWriter changes = new ChangeWriter();
+        final Map<Long, OversizedCommit> remainingOversizedByHash = new HashMap<>(oversizedByHash);
+        final Map<Long, OversizedCommit> newOversizedByHash = new HashMap<>();
+        private final boolean isReplay;
+
+        PageOutput(boolean isReplay) {
+            this.isReplay = isReplay;
+        }
+
+        void addChanges(byte[] page, int offset, int endOffset) {
+            if (!loans.isEmpty() || !remainingOversizedByHash.isEmpty()) {
+                for (ChangeReader change = new ChangeReader(page, offset, endOffset - offset);
+                        change.readNextChange(); ) {
+                    addChange(change);
+                }
+            } else if (!isReplay) {
+                changes.appendChanges(page, offset, endOffset - offset);
+            }
+        }
+
+        void applyUpdate(LoanUpdate update) {
+            boolean hadFence = loans.hasFence();
+            List<Long> endedHashes = loans.applyUpdate(update);
+            if (update.isHandoff()) {
+                update.ranges().forEach(loans::removeRange);
+            }
+            boolean settlesRanges = update.isHandoff()
+                    || (hadFence && !update.isFencedByShardId().isEmpty());
+            for (long hash : settlesRanges ? List.copyOf(withheldByHash.keySet()) : endedHashes) {
+                if (loans.isSettled(hash)) {
+                    releaseChanges(hash, update.commit());
+                }
+            }
+            if (!isReplay) {
+                remainingOversizedByHash.keySet().removeIf(hash -> update.containsHash(hash) && loans.isSettled(hash));
+            }
+        }
+
+        private void addChange(ChangeReader change) {
+            long hash = change.getPartitionHash();
+            boolean isSnapshot = change.getType() == ChangeType.SNAPSHOT;
+            OversizedCommit oversized = remainingOversizedByHash.isEmpty() ? null : remainingOversizedByHash.get(hash);
+            if (oversized != null) {
+                if (!isReplay
+                        || change.getCommitId() >= Objects.requireNonNull(oversizedByHash.get(hash)).nextCommitId) {
+                    changes.copyRow(change, oversized.header);
+                    remainingOversizedByHash.put(hash, new OversizedCommit(change.getCommitId() + 1, oversized.header));
+                }
+            } else if (isSnapshot ? withheldByHash.containsKey(hash) : !loans.isSettled(hash)) {
+                // Without withheld changes, a snapshot shows the rows as they were when the partition was last settled.
+                withholdChange(change);
+            } else if (!isReplay) {
+                changes.copyRow(change, change.getCommit());
+            }
+        }
+
+        private void releaseChanges(long partitionHash, CommitHeader commit) {
+            WithheldChanges withheld = removeChanges(partitionHash);
+            if (withheld == null || isReplay) {
+                return;
+            }
+            if (withheld.rows == null) {
+                newOversizedByHash.put(partitionHash, new OversizedCommit(withheld.firstCommitId, commit));
+                return;
+            }
+            for (ChangeReader change = new ChangeReader(withheld.rows.toByteArray()); change.readNextChange(); ) {
+                changes.copyRow(change, commit);
+            }
+        }
+    }
+}

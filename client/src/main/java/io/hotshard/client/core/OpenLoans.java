@@ -1,0 +1,172 @@
+package io.hotshard.client.core;
+
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.LoanUpdate;
+import io.hotshard.protocol.feed.RangeCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loans and fences of one shard at a consumer's cursors, and the positions from which a replay finds them again. A
+ * partition with neither is settled.
+ */
+final class OpenLoans {
+    /** The cursors before a page in which a partition became unsettled. */
+    private static final class PageStart {
+        final long timeNs;
+        List<RangeCursor> cursors;
+        int referenceCount;
+
+        PageStart(List<RangeCursor> cursors, long timeNs) {
+            this.cursors = cursors;
+            this.timeNs = timeNs;
+        }
+    }
+
+    private static final class Partition {
+        final PageStart start;
+        int loanCount;
+
+        Partition(PageStart start) {
+            this.start = start;
+        }
+    }
+
+    /** range lies within that of one cursor. */
+    private record Fence(int borrowerShardId, ShardRange range, PageStart start) {}
+
+    private final Map<Long, List<Long>> hashesByLoanId = new HashMap<>();
+    private final Map<Long, Partition> partitionsByHash = new HashMap<>();
+
+    // Both have the oldest first.
+    private final List<Fence> fences = new ArrayList<>();
+    private final Set<PageStart> referencedStarts = new LinkedHashSet<>();
+
+    private PageStart currentStart = new PageStart(List.of(), 0);
+
+    boolean isEmpty() {
+        return referencedStarts.isEmpty();
+    }
+
+    boolean hasFence() {
+        return !fences.isEmpty();
+    }
+
+    boolean isSettled(long partitionHash) {
+        return !partitionsByHash.containsKey(partitionHash) && findFence(partitionHash) == null;
+    }
+
+    /** Returns since when a partition has been unsettled, or Long.MAX_VALUE. */
+    long getOldestStartNs() {
+        return isEmpty() ? Long.MAX_VALUE : referencedStarts.iterator().next().timeNs;
+    }
+
+    /** Returns the cursors before each page that a replay must include, oldest first. */
+    List<RangeCursor> listStartCursors() {
+        return referencedStarts.stream()
+                .flatMap(start -> start.cursors.stream())
+                .toList();
+    }
+
+    /** Must precede the updates of the page that follows cursors. */
+    void startPage(List<RangeCursor> cursors, long nowNs) {
+        currentStart = new PageStart(cursors, nowNs);
+    }
+
+    /** Returns the partitions whose last loan has ended. Further ones are settled if update ends a fence. */
+    List<Long> applyUpdate(LoanUpdate update) {
+        update.isFencedByShardId().forEach((shardId, isFenced) -> {
+            if (isFenced) {
+                update.ranges().forEach(range -> fences.add(new Fence(shardId, range, retainStart(currentStart))));
+            }
+        });
+        List<Long> endedHashes = new ArrayList<>();
+        update.lentHashesByLoanId()
+                .forEach((loanId, hashes) -> replaceHashes(loanId, update::containsHash, hashes, endedHashes));
+        if (removeFences(
+                fence -> Boolean.FALSE.equals(update.isFencedByShardId().get(fence.borrowerShardId))
+                        && fence.range.overlapsAny(update.ranges()))) {
+            endedHashes.addAll(partitionsByHash.keySet());
+        }
+        endedHashes.removeIf(hash -> !tryRemovePartition(hash));
+        return endedHashes;
+    }
+
+    /** Forgets a range that the consumer no longer reads from this shard. */
+    void removeRange(ShardRange range) {
+        List<Long> endedHashes = new ArrayList<>(partitionsByHash.keySet());
+        List.copyOf(hashesByLoanId.keySet())
+                .forEach(loanId -> replaceHashes(loanId, range::containsHash, List.of(), endedHashes));
+        removeFences(fence -> fence.range.overlapsAny(List.of(range)));
+        endedHashes.forEach(this::tryRemovePartition);
+        currentStart.cursors = RangeCursor.subtractRange(currentStart.cursors, range);
+        referencedStarts.forEach(start -> start.cursors = RangeCursor.subtractRange(start.cursors, range));
+    }
+
+    /** Replaces those partitions of a loan that match isReplaced, and adds them to replacedHashes. */
+    private void replaceHashes(long loanId, LongPredicate isReplaced, List<Long> newHashes, List<Long> replacedHashes) {
+        List<Long> hashes = new ArrayList<>(newHashes);
+        for (long hash : newHashes) {
+            partitionsByHash.computeIfAbsent(hash, this::createPartition).loanCount++;
+        }
+        for (long hash : hashesByLoanId.getOrDefault(loanId, List.of())) {
+            if (isReplaced.test(hash)) {
+                Objects.requireNonNull(partitionsByHash.get(hash)).loanCount--;
+                replacedHashes.add(hash);
+            } else {
+                hashes.add(hash);
+            }
+        }
+        hashesByLoanId.compute(loanId, (id, previous) -> hashes.isEmpty() ? null : hashes);
+    }
+
+    /** A loan continues the unsettled period that a fence has begun. */
+    private Partition createPartition(long partitionHash) {
+        Fence fence = findFence(partitionHash);
+        return new Partition(retainStart(fence == null ? currentStart : fence.start));
+    }
+
+    private boolean tryRemovePartition(long partitionHash) {
+        Partition partition = partitionsByHash.get(partitionHash);
+        if (partition == null || partition.loanCount > 0 || findFence(partitionHash) != null) {
+            return false;
+        }
+        partitionsByHash.remove(partitionHash);
+        releaseStart(partition.start);
+        return true;
+    }
+
+    private @Nullable Fence findFence(long partitionHash) {
+        for (Fence fence : fences) {
+            if (fence.range.containsHash(partitionHash)) {
+                return fence;
+            }
+        }
+        return null;
+    }
+
+    private boolean removeFences(Predicate<Fence> filter) {
+        fences.stream().filter(filter).forEach(fence -> releaseStart(fence.start));
+        return fences.removeIf(filter);
+    }
+
+    private PageStart retainStart(PageStart start) {
+        start.referenceCount++;
+        referencedStarts.add(start);
+        return start;
+    }
+
+    private void releaseStart(PageStart start) {
+        if (--start.referenceCount == 0) {
+            referencedStarts.remove(start);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ChangeType;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.SimulatedConsumer.RowChange;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The change feed waits while a shard serves no calls, and reports a loss only with proof. */
+final class FeedAvailabilityTest {
+    private static final long PARTITION_ID = 1;
+    private static final int BUFFER_BYTES = 1 << 20;
+    private static final int SETTLING_MS = 5_000;
+
+    @AutoClose
+    private final RestorableCluster test = new RestorableCluster(1, 7, 0, 1, false);
+
+    private final List<SimulatedNode> nodes = test.cluster.getNodes();
+    private final List<Integer> shardNodeIds =
+            test.cluster.getInitialState().getShard(0).getDataNodeIds();
+
+    @Test
+    void hasNoFirstPageBeforeEveryRangeOfASnapshotIsLocated() {
+        shardNodeIds.forEach(nodeId -> nodes.get(nodeId).crashProcess(false));
+        SimulatedConsumer consumer = createConsumer(true);
+
+        test.cluster.runFor(SETTLING_MS);
+
+        assertFalse(consumer.storePage());
+        shardNodeIds.forEach(nodeId -> nodes.get(nodeId).startProcess());
+        test.waitUntil(consumer::storePage);
+    }
+
+    @Test
+    void readsNothingFromASuspendedShard() {
+        incrementCounter();
+        SimulatedConsumer consumer = storeCursor();
+        consumer.setCursor(consumer.getCursor().restartSnapshot());
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        shardNodeIds.forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+
+        assertWaits(consumer, "may have lost commits");
+        test.recoverUntilSettled();
+        assertEquals(List.of(ChangeType.SNAPSHOT), readUntilIdle(consumer));
+    }
+
+    @Test
+    void readsNothingDuringARestore() {
+        SimulatedConsumer consumer = storeCursor();
+        test.cluster
+                .getShard(0)
+                .findLeader()
+                .deliverInput(replica -> replica.receiveBackupRequest(new BackupMessage.BeginRestore(1), _ -> {}));
+        test.cluster.runFor(SETTLING_MS);
+
+        assertWaits(consumer, "restore of a backup");
+        SimulatedConsumer newConsumer = createConsumer(true);
+        test.cluster.runFor(SETTLING_MS);
+        assertFalse(newConsumer.storePage());
+    }
+
+    @Test
+    void waitsForAShardThatOnlyAnOutdatedDirectoryLacks() {
+        SimulatedNode outdated = nodes.stream()
+                .filter(node -> node.getHosts().isEmpty())
+                .toList()
+                .getLast();
+        outdated.crashProcess(false);
+        test.cluster.runFor(SETTLING_MS);
+        isolatePartition();
+        SimulatedConsumer consumer = storeCursor();
+        incrementCounter();
+        nodes.stream().filter(SimulatedNode::isRunning).forEach(node -> node.crashProcess(true));
+        outdated.startProcess();
+
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        test.cluster.runFor(60_000);
+        assertTrue(consumer.storePage());
+
+        nodes.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::startProcess);
+        assertEquals(List.of(ChangeType.PUT), readUntilIdle(consumer));
+    }
+
+    @Test
+    void reportsTheLossOfAShardThatNoNodeKnows() {
+        List<DiskImage> copies = test.copyDisks();
+        isolatePartition();
+        SimulatedConsumer consumer = new SimulatedConsumer(
+                test.cluster, new SplittableRandom(1), new ShardRange(getHash(), getHash(), Frames.NO_SHARD), false);
+        readUntilIdle(consumer);
+        nodes.forEach(node -> node.crashProcess(true));
+        nodes.forEach(node -> test.restoreNode(node.getNodeId(), copies.get(node.getNodeId())));
+
+        assertEquals(
+                ErrorCode.HISTORY_LOST,
+                assertThrows(HotshardException.class, () -> readUntilIdle(consumer))
+                        .getErrorCode());
+    }
+
+    private void assertWaits(SimulatedConsumer consumer, String expectedReason) {
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        test.cluster.runFor(SETTLING_MS);
+        assertTrue(consumer.storePage());
+        assertEquals(List.of(), listChangeTypes(consumer));
+        test.waitUntil(() -> consumer.describeWait().contains(expectedReason));
+    }
+
+    private void isolatePartition() {
+        assertEquals("", test.runCommand(new Command.Isolate(RestorableCluster.getPartition(PARTITION_ID))));
+        test.waitUntil(() -> test.getState().getOwner(getHash()).dedicated());
+    }
+
+    private void incrementCounter() {
+        test.incrementCounter(PARTITION_ID, PARTITION_ID);
+    }
+
+    private SimulatedConsumer createConsumer(boolean snapshot) {
+        SimulatedConsumer consumer = new SimulatedConsumer(test.cluster, new SplittableRandom(1), null, snapshot);
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        return consumer;
+    }
+
+    /** Returns a stopped consumer whose cursor is the present. */
+    private SimulatedConsumer storeCursor() {
+        SimulatedConsumer consumer = createConsumer(false);
+        readUntilIdle(consumer);
+        return consumer;
+    }
+
+    private List<ChangeType> readUntilIdle(SimulatedConsumer consumer) {
+        consumer.restartProcess(false, true, BUFFER_BYTES);
+        test.waitUntil(() -> consumer.storePage() && consumer.hasEnded());
+        consumer.stopProcess();
+        return listChangeTypes(consumer);
+    }
+
+    private static List<ChangeType> listChangeTypes(SimulatedConsumer consumer) {
+        return consumer.getChangesByHash().getOrDefault(getHash(), List.of()).stream()
+                .map(RowChange::type)
+                .toList();
+    }
+
+    private static long getHash() {
+        return PARTITION.hashPartition(PARTITION_ID);
+    }
+}

@@ -1,0 +1,277 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.DELETE;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
+import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import io.hotshard.testkit.SimulatedConsumer.RowChange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The change feed of a partition whose rows are lent. A commit is described by the types and keys of its changes. */
+final class FeedLoanScenarioTest extends EarlyGrantScenario {
+    private static final int BUFFER_BYTES = 1024;
+    private static final int READ_DURATION_MS = 1_500;
+
+    private final CounterId receipt = scenario.getCounterId(OWNER, 1);
+
+    @ParameterizedTest(name = "restarts={0}")
+    @ValueSource(booleans = {false, true})
+    void deliversLaterChangesOfAPartitionWithTheReturn(boolean restarts) {
+        SimulatedConsumer consumer = startConsumer();
+        CounterId neighbor = new CounterId(Scenario.getNeighborId(counter.partitionId(), 1), 0);
+        HeldFrames returns = incrementWithoutReturn();
+        sendIncrement(OWNER, receipt, neighbor).awaitResult();
+        scenario.sendCall(DELETE, OWNER, receipt).awaitResult();
+        readPages(consumer, restarts);
+        assertEquals(List.of(), listCommits(consumer, counter));
+
+        returns.releaseFrames();
+        readPages(consumer, restarts);
+
+        assertEquals(List.of("PUT 1, DELETE 1, PUT 0"), listCommits(consumer, counter));
+        assertEquals(List.of("PUT 0"), listCommits(consumer, neighbor));
+        assertEquals(List.of(), consumer.getCursor().replayStarts());
+    }
+
+    @Test
+    void withholdsChangesAcrossFailoversOfBothShards() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = incrementWithoutReturn();
+        scenario.crashLeader(OWNER);
+        scenario.crashLeader(HOME);
+        sendIncrement(OWNER, receipt).awaitResult();
+        readPages(consumer, true);
+
+        returns.dropFrames();
+        readPages(consumer, true);
+        readPages(consumer, false);
+
+        assertEquals(List.of("PUT 1, PUT 0"), listCommits(consumer, counter));
+    }
+
+    @ParameterizedTest(name = "restarts={0}")
+    @ValueSource(booleans = {false, true})
+    void withholdsChangesWhileALoanRecordIsLost(boolean restarts) {
+        SimulatedConsumer consumer = startConsumer();
+        openEpoch(HOME, OWNER);
+        HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
+        loseOwnerBatches(() -> assertTrue(sendIncrement(HOME, counter).hasResult()));
+        HeldFrames fenceReplies = holdLinkFrames(HOME, OWNER);
+        scenario.sendCall(Cells.EDIT_CELLS, OWNER, Cells.Operation.INCREMENT.onKey(1))
+                .awaitResult();
+        readPages(consumer, restarts);
+        assertEquals(List.of(HOME), getEarlyGrants(OWNER).awaitedShardIds());
+
+        fenceReplies.dropFrames();
+        returns.dropFrames();
+        readPages(consumer, restarts);
+        readPages(consumer, false);
+
+        assertEquals(List.of("PUT 1, PUT 0"), listCommits(consumer, counter));
+    }
+
+    @Test
+    void neitherStartsNorEndsBeforeAnAcknowledgedChangeHasReturned() {
+        SimulatedConsumer resumed = startConsumer();
+        HeldFrames returns = incrementWithoutReturn();
+        sendIncrement(THIRD, scenario.getCounterId(THIRD, 0));
+        SimulatedConsumer snapshot = new SimulatedConsumer(scenario.cluster, new SplittableRandom(2), null, true);
+        List.of(resumed, snapshot).forEach(consumer -> consumer.restartProcess(false, true, BUFFER_BYTES));
+        scenario.cluster.runFor(5_000);
+        assertFalse(snapshot.storePage());
+        assertTrue(resumed.storePage() && !resumed.hasEnded());
+        assertEquals(List.of("PUT 0"), listCommits(resumed, scenario.getCounterId(THIRD, 0)));
+        assertTrue(snapshot.describeWait().contains("lent to shardIds=[0]"), snapshot::describeWait);
+
+        returns.releaseFrames();
+        List.of(resumed, snapshot)
+                .forEach(consumer -> scenario.waitUntil(() -> consumer.storePage() && consumer.hasEnded()));
+
+        assertEquals(List.of("PUT 0"), listCommits(resumed, counter));
+        assertEquals(List.of("SNAPSHOT 0"), listCommits(snapshot, counter));
+    }
+
+    @ParameterizedTest(name = "restarts={0}")
+    @ValueSource(booleans = {false, true})
+    void withholdsTheSnapshotOfAPartitionWithItsChanges(boolean restarts) {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.stopProcess();
+        consumer.setCursor(consumer.getCursor().restartSnapshot());
+        HeldFrames returns = incrementWithoutReturn();
+        sendIncrement(OWNER, receipt).awaitResult();
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        readPages(consumer, restarts);
+        assertEquals(List.of(), listCommits(consumer, counter));
+
+        returns.releaseFrames();
+        readPages(consumer, false);
+
+        assertEquals(List.of("PUT 1, SNAPSHOT 1, PUT 0"), listCommits(consumer, counter));
+    }
+
+    @ParameterizedTest(name = "restarts={0}")
+    @ValueSource(booleans = {false, true})
+    void deliversACommitThatExceedsTheBufferInParts(boolean restarts) {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = incrementWithoutReturn();
+        for (int count = 0; count < 40; count++) {
+            scenario.sendPaddedCall(INCREMENT, OWNER, List.of(receipt), BUFFER_BYTES)
+                    .awaitResult();
+        }
+        readPages(consumer, restarts);
+
+        returns.releaseFrames();
+        scenario.cluster.runFor(200);
+        consumer.storePage();
+        readPages(consumer, restarts);
+        readPages(consumer, false);
+
+        assertEquals(List.of("PUT 1, ".repeat(40) + "PUT 0"), listCommits(consumer, counter));
+        assertEquals(1, consumer.getPartialPageCount());
+    }
+
+    @Test
+    void continuesWithFewerTablesWhileChangesAreWithheld() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = incrementWithoutReturn();
+        scenario.sendCall(Cells.EDIT_CELLS, OWNER, Cells.Operation.INCREMENT.onKey(1))
+                .awaitResult();
+        readPages(consumer, false);
+
+        consumer.omitTable(COUNTERS.getId());
+        readPages(consumer, true);
+        returns.releaseFrames();
+        readPages(consumer, true);
+
+        assertEquals(List.of("PUT 1"), listCommits(consumer, counter));
+    }
+
+    @Test
+    void waitsForNoLoanOfAnotherTable() {
+        incrementWithoutReturn();
+        SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, new SplittableRandom(1), null, false);
+        consumer.omitTable(COUNTERS.getId());
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        scenario.waitUntil(consumer::storePage);
+
+        scenario.sendCall(Cells.EDIT_CELLS, OWNER, Cells.Operation.INCREMENT.onKey(1))
+                .awaitResult();
+        readPages(consumer, false);
+
+        assertEquals(List.of("PUT 1"), listCommits(consumer, counter));
+    }
+
+    @Test
+    void releasesChangesAtAnUnchangedReturnThatLetsTheRangeMove() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
+        scenario.sendCall(READ, HOME, counter).awaitResult();
+        sendIncrement(OWNER, receipt).awaitResult();
+        readPages(consumer, false);
+        ShardRange range = startMove(OWNER, THIRD);
+        scenario.runForRoundTrip();
+
+        returns.releaseFrames();
+        scenario.waitUntil(() -> isMoved(range));
+        scenario.createCall(INCREMENT, OWNER, counter)
+                .sendTo(scenario.getLeader(THIRD))
+                .awaitResult();
+        readPages(consumer, true);
+
+        assertEquals(List.of("PUT 1", "PUT 0"), listCommits(consumer, counter));
+    }
+
+    /** Both borrowers need the first row, and each call another one too. So the partition always has a loan, except in a gap. */
+    @Test
+    void deliversChangesWhileLoansAlwaysOverlap() {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.restartProcess(false, false, 1024 * BUFFER_BYTES);
+        List<DirectCall> calls = new ArrayList<>();
+        List<Long> replayIndexes = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
+            int commitCount = listCommits(consumer, counter).size();
+            for (int timeMs = 0; timeMs < 1_000; timeMs++) {
+                for (int borrowerShardId : List.of(HOME, THIRD)) {
+                    calls.add(scenario.sendCall(
+                            INCREMENT, borrowerShardId, counter, scenario.getCounterId(OWNER, 1 + calls.size())));
+                }
+                scenario.cluster.runFor(1);
+                consumer.storePage();
+            }
+            assertNotEquals(commitCount, listCommits(consumer, counter).size(), "round=" + round);
+            consumer.getCursor().replayStarts().forEach(start -> replayIndexes.add(start.logIndex()));
+        }
+        assertEquals(
+                LongStream.rangeClosed(1, calls.size()).boxed().toList(),
+                calls.stream()
+                        .map(call -> call.awaitCounts().getFirst())
+                        .sorted()
+                        .toList());
+        assertTrue(Collections.min(replayIndexes) < Collections.max(replayIndexes), replayIndexes::toString);
+
+        for (FeedState state : consumer.listStates(0)) {
+            List<CounterApplication.Counter> rows = state.tables().exportTable(COUNTERS);
+            assertEquals(rows.size() - 1, rows.getFirst().count());
+        }
+    }
+
+    /** Returns the frames that keep OWNER from getting an acknowledged increment of counter. */
+    private HeldFrames incrementWithoutReturn() {
+        HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
+        sendIncrement(HOME, counter).awaitResult();
+        return returns;
+    }
+
+    private SimulatedConsumer startConsumer() {
+        SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, new SplittableRandom(1), null, false);
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        scenario.waitUntil(consumer::storePage);
+        return consumer;
+    }
+
+    /** If restarts, the consumer also continues from its stored cursor three times. */
+    private void readPages(SimulatedConsumer consumer, boolean restarts) {
+        for (int timeMs = 0; timeMs < READ_DURATION_MS; timeMs += 10) {
+            if (restarts && timeMs % (READ_DURATION_MS / 3) == 0) {
+                consumer.restartProcess(false, false, BUFFER_BYTES);
+            }
+            scenario.cluster.runFor(10);
+            consumer.storePage();
+        }
+    }
+
+    private static List<String> listCommits(SimulatedConsumer consumer, CounterId row) {
+        return List.copyOf(
+                consumer.getChangesByHash().getOrDefault(PARTITION.hashPartition(row.partitionId()), List.of()).stream()
+                        .collect(Collectors.groupingBy(
+                                RowChange::commitId,
+                                TreeMap::new,
+                                Collectors.mapping(
+                                        change -> change.type() + " "
+                                                + change.key().firstKey(),
+                                        Collectors.joining(", "))))
+                        .values());
+    }
+}
