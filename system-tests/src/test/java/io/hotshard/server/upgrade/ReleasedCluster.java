@@ -26,7 +26,7 @@ import java.util.zip.ZipInputStream;
  * @param isolatedPartition null if there is none
  * @param shardIds by partition
  */
-record ReleasedCluster(
+public record ReleasedCluster(
         List<Call> retries,
         List<JavaCall> javaRetries,
         List<Call> scheduledReads,
@@ -42,7 +42,7 @@ record ReleasedCluster(
     /** One HTTP call. requestId is null unless the call has been made before. */
     record Call(String function, String requestId, JsonNode arguments, JsonNode response) {}
 
-    ReleasedCluster {
+    public ReleasedCluster {
         javaRetries = Objects.requireNonNullElse(javaRetries, List.of());
         scheduledReads = Objects.requireNonNullElse(scheduledReads, List.of());
         readsAfterWrites = Objects.requireNonNullElse(readsAfterWrites, List.of());
@@ -53,7 +53,7 @@ record ReleasedCluster(
      * Unpacks the nodes' configuration and data, and any backup, into directory. Only the ports are changed, to free
      * ones. name starts with the release, as in "b3c411d/ticketing".
      */
-    static ReleasedCluster unpackArchive(String name, Path directory) throws IOException {
+    public static ReleasedCluster unpackArchive(String name, Path directory) throws IOException {
         try (ZipInputStream archive =
                 new ZipInputStream(ReleasedCluster.class.getResourceAsStream("/releases/" + name + ".zip"))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
