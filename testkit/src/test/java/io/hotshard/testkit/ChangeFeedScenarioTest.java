@@ -150,7 +150,8 @@ final class ChangeFeedScenarioTest {
 
     @Test
     void deliversAPutOnceIfItsRowReturnsToTheCache() {
-        for (int count = 0; count < 5; count++) {
+        // The cache samples only every 17th read of a cold table.
+        for (int count = 0; count < 100; count++) {
             scenario.sendCall(Cells.EDIT_CELLS, HOME, Cells.Operation.INCREMENT.onKey(0))
                     .awaitResult();
         }
