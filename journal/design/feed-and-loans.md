@@ -51,18 +51,24 @@ It also keeps the tables whose loans count, since a consumer may omit tables lat
 
 **The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.
 Every change that was acknowledged before the request has been released by L, which is what `--exit-when-idle` needs, and a new feed starts between two transactions.
+After 400 ms the leader refuses, and names its borrowers. It keeps one wait for each connection, which the next request continues, and drops it after 30 s without one. A new term or a move restarts the wait.
+A running feed continues with the other shards. A new one has no cursor without all of them, so its start fails with that reason.
 
 **Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key.
 
-**Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. A replay position never covers a range that has left the shard since.
+**Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. The last loan can end in the batch of the handoff, whose ID can exceed the destination's next one. That commit therefore takes the ID of the batch before. A replay position never covers a range that has left the shard since.
 
 **Memory.** While a borrower is down, a busy partition's withheld changes have no bound. Above a limit the consumer discards them. When the partition settles, it replays
 from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A Java page has all of it.
 
 **Loans that always overlap.** A house wallet is lent again in the batch of its return, and would never settle. Without a clock, no cut through overlapping loans is known to respect
 acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends
-its rows only to older calls, as it does for a parked scan, until a batch has committed without a loan. That takes about one loan's duration. It gives up after 100 ms, a timeout that doubles, and
-does not try again while an overdue loan is open. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
+its rows only to older calls, as it does for a parked scan, until a batch has ended without a loan. That takes about one loan's duration, and slow loans get a gap only after ten of them.
+It also reports contention, so that a younger call yields the rows that it holds while it waits for another. It gives up after 100 ms or two loans' duration, a timeout that doubles up to 3.2 s, and
+does not try again while an overdue loan is open. A gap uses only the messages of a scan, so it needs no cluster version. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
+
+**Idle owners.** Every end of a loan changes its record, also if no row has changed or a recovered borrower answers a recall, and that effect closes a batch by itself. A loan that begins and ends within one
+batch withholds nothing. Withheld changes are never merged, so a row that was inserted and deleted meanwhile keeps both changes.
 
 ## Versions
 
@@ -75,3 +81,11 @@ does not try again while an overdue loan is open. So a borrower that is down cos
 
 A partition's changes wait for its loans: a few milliseconds, about 500 ms if loans always overlap, and for as long as a borrower is down. A new feed waits for those loans too. The borrower pays nothing,
 except for the gaps in a partition that is always lent. The owner pays one lookup in a small map for each lent and each returned row.
+
+During a fence the consumer withholds the whole shard, whatever its tables, and keeps about 100 bytes for each changed partition that no limit covers. Early grants are off by default.
+
+## Checks
+
+`FeedChecker` adds each partition's state after each commit to the `list-append` history as a read, and likewise the final states of consumers that exit. Its consumers resume from their cursors at random times,
+with buffers from 256 bytes, which also forces commits in parts. Before the change, 6 of the first 40 seeds failed; about 15 of those 40 run the check. `FeedLoanScenarioTest` scripts each rule, and
+`scripts/mutate 'The change feed'` removes them.
