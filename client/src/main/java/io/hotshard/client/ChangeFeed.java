@@ -19,7 +19,10 @@ public final class ChangeFeed implements AutoCloseable {
     private final EncodedChangeFeed feed;
     private final Map<Integer, Table<?>> tablesById = new TreeMap<>();
     private List<Change> pendingChanges = new ArrayList<>();
-    private @Nullable RuntimeException decodingFailure;
+
+    /** What has interrupted a page that was already taken. A later page's cursor would skip that one. */
+    private @Nullable Throwable pageFailure;
+
     private boolean hasEnded;
 
     ChangeFeed(EncodedChangeFeed feed, Collection<? extends Table<?>> tables) {
@@ -33,20 +36,28 @@ public final class ChangeFeed implements AutoCloseable {
      * @throws HotshardException with CURSOR_EXPIRED or HISTORY_LOST, or with UNAVAILABLE once the feed is closed
      */
     public ChangePage readPage(Duration timeout) {
-        if (decodingFailure != null) {
-            throw decodingFailure;
+        if (pageFailure != null) {
+            throw pageFailure instanceof RuntimeException failure
+                    ? failure
+                    : new IllegalStateException(
+                            "the change feed has lost a page; continue from the last cursor", pageFailure);
         }
-        ChangeConsumer.EncodedPage page = feed.readPage(timeout);
+        ChangeConsumer.EncodedPage page = null;
         try {
-            for (byte[] chunk : page.chunks()) {
-                for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
-                    decodeChange(reader, pendingChanges);
-                }
-            }
-        } catch (RuntimeException e) {
-            // A later page's cursor would skip this one.
-            decodingFailure = e;
+            page = feed.readPage(timeout);
+            return decodePage(page);
+        } catch (RuntimeException | Error e) {
+            // An Error can also occur between taking a page and returning it.
+            pageFailure = page != null || e instanceof Error ? e : null;
             throw e;
+        }
+    }
+
+    private ChangePage decodePage(ChangeConsumer.EncodedPage page) {
+        for (byte[] chunk : page.chunks()) {
+            for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
+                decodeChange(reader, pendingChanges);
+            }
         }
         hasEnded = page.isLast();
         if (page.isPartial()) {

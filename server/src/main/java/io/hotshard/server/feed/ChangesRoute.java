@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class ChangesRoute {
     // Together these bound the heap that the streams take.
     private static final int MAX_STREAM_COUNT = 8;
     private static final int BUFFER_BYTES = 1024 * 1024;
+
+    /** Below the timeout of the TypeScript client and of the Kafka connector. */
+    private static final long VERSION_CHECK_TIMEOUT_MS = 3_000;
 
     public record Request(
             List<String> tables,
@@ -75,6 +79,7 @@ public final class ChangesRoute {
                 throw request.token().createDenial("table '" + table + "'");
             }
         }
+        selection.tables().forEach(this::requireTable);
         JsonChangeFeed feed = openFeed(selection);
         return ApiResponse.createJsonStream(stream -> {
             try (feed) {
@@ -92,6 +97,23 @@ public final class ChangesRoute {
                 streamPermits.release();
             }
         });
+    }
+
+    /** A consumer gives up on an unknown table, so this node must not have missed the deploy that adds it. */
+    private void requireTable(String name) {
+        FrontEndSchemas versions = schemas.get();
+        try {
+            JsonChangeFeed.requireTable(versions.current(), name);
+        } catch (InvalidArgumentException refusal) {
+            versions.confirmRefusal(catalog -> catalog.findTable(name) != null, refusal)
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, VERSION_CHECK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
+            throw new HotshardException(
+                    ErrorCode.UNAVAILABLE,
+                    Outcome.NOT_APPLIED,
+                    "this node lacks table '" + name + "', and may have missed a deploy");
+        }
     }
 
     /** Takes a permit, unless it throws. */

@@ -129,7 +129,7 @@ public final class JsonChangeFeed implements AutoCloseable {
         }
     }
 
-    private static Table<?> requireTable(Catalog catalog, String name) {
+    static Table<?> requireTable(Catalog catalog, String name) {
         Table<?> table = catalog.findTable(name);
         if (table == null) {
             throw new InvalidArgumentException("table '" + name + "' is not one of " + catalog.getTables());

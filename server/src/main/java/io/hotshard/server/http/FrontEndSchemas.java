@@ -10,6 +10,7 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,12 @@ public record FrontEndSchemas(Catalog current, Catalog staged, Supplier<Completa
 
     /** Fails with refusal, unless a deploy that this node has missed, or has yet to complete, can have made call valid. */
     CompletableFuture<byte[]> confirmRefusal(JsonCall call, HotshardException refusal) {
-        if (staged.getVersion() != current.getVersion() && call.isAcceptedBy(staged)) {
+        return confirmRefusal(call::isAcceptedBy, refusal);
+    }
+
+    /** Does the same for any request. isAccepted tests whether a version accepts it. */
+    public CompletableFuture<byte[]> confirmRefusal(Predicate<Catalog> isAccepted, HotshardException refusal) {
+        if (staged.getVersion() != current.getVersion() && isAccepted.test(staged)) {
             String message = "this node has yet to switch to version=" + staged.getVersion() + " of the application";
             return CompletableFuture.failedFuture(
                     new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message));

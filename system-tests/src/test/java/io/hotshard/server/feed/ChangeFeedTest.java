@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.ChangeType;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.PartitionId;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Table;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.Change;
 import io.hotshard.client.ChangeFeed;
@@ -136,6 +138,40 @@ final class ChangeFeedTest {
 
         JsonNode lastLine = MAPPER.readTree(lines.limit(120).toList().getLast());
         assertEquals("UNAVAILABLE", lastLine.path("error").asText(), lastLine.toString());
+    }
+
+    @Test
+    void refusesATableForGoodOnlyIfItHasMissedNoDeploy() throws IOException, InterruptedException {
+        startCluster(3, Transport.LOOPBACK, Map.of(), null);
+        cluster.stopNode(1);
+        cluster.stopNode(2);
+
+        assertRefusal(503, "UNAVAILABLE", "'tables':['unknown']");
+    }
+
+    public record UndecodableWallet(@PartitionId long fanId, long balanceCents) {
+        public UndecodableWallet {
+            if (balanceCents > 0) {
+                throw new NoClassDefFoundError("balanceCents=" + balanceCents);
+            }
+        }
+    }
+
+    @Test
+    void returnsNoFurtherCursorAfterAnErrorInAPage() throws IOException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), null);
+        Table<UndecodableWallet> wallets =
+                Table.defineLendable(Tables.WALLETS.getId(), "wallets", Tables.FAN, UndecodableWallet.class);
+        try (ChangeFeed feed = client.openChangeFeed(List.of(wallets), ChangeFeedOptions.DEFAULT)) {
+            depositFunds(1);
+
+            Error error = assertThrows(NoClassDefFoundError.class, () -> feed.readPage(TestCluster.TIMEOUT));
+
+            assertEquals(
+                    error,
+                    assertThrows(IllegalStateException.class, () -> feed.readPage(Duration.ZERO))
+                            .getCause());
+        }
     }
 
     @Test
