@@ -4,6 +4,7 @@ import io.hotshard.api.ChangeType;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.engine.key.RowKey;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.testkit.SimulatedConsumer.RowChange;
@@ -178,7 +179,7 @@ final class FeedChecker {
     }
 
     /** Checks that changes has the last of allChanges, and that each of its snapshot rows is current at its position. */
-    private static void checkSuffix(List<RowChange> allChanges, List<RowChange> changes) {
+    private void checkSuffix(List<RowChange> allChanges, List<RowChange> changes) {
         int endIndex = allChanges.size();
         for (RowChange change : changes.reversed()) {
             boolean isSnapshot = change.type() == ChangeType.SNAPSHOT;
@@ -187,10 +188,20 @@ final class FeedChecker {
                     .findFirst()
                     .orElse(null);
             if (expected == null
-                    || !(isSnapshot ? Objects.equals(change.value(), expected.value()) : change.equals(expected))) {
+                    || !(isSnapshot
+                            ? Objects.equals(change.value(), expected.value())
+                            : isSameChange(change, expected))) {
                 throw new AssertionError("one consumer has " + change + " where another has " + expected);
             }
             endIndex -= isSnapshot ? 0 : 1;
         }
+    }
+
+    /** A change that waits for a loan gets a later commit ID only for a consumer that reads it after version 3 has become active. */
+    private boolean isSameChange(RowChange change, RowChange expected) {
+        boolean wasUpgraded = cluster.getInitialClusterVersion() < ClusterVersions.V3
+                && cluster.getNodes().stream().anyMatch(node -> node.getClusterVersion() >= ClusterVersions.V3);
+        long commitId = wasUpgraded ? change.commitId() : expected.commitId();
+        return change.equals(new RowChange(expected.type(), expected.key(), expected.value(), commitId));
     }
 }
