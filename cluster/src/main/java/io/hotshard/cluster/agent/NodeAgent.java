@@ -92,7 +92,7 @@ public final class NodeAgent {
     private boolean started;
 
     private boolean writingCache;
-    private long cachedVersion;
+    private volatile long cachedVersion;
     private long nextSampleMs;
     private long nextResourceMeasurementMs;
 
@@ -124,6 +124,11 @@ public final class NodeAgent {
 
     public ClusterState getState() {
         return state;
+    }
+
+    /** Returns the version of the state with which the node would restart. Any thread. */
+    public long getCachedVersion() {
+        return cachedVersion;
     }
 
     /** newOptions must have the same poll interval, memory and disk space. */
@@ -274,10 +279,9 @@ public final class NodeAgent {
             replica.setWitnesses(witnesses);
         }
         // A finished change is repeated too, since a restored shard can have lost it.
-        if (shard.replicas().version() > 0 && !shard.getDataNodeIds().isEmpty()) {
-            replica.changeMembership(
-                    shard.replicas().version(),
-                    new Members(shard.replicas().listVoterNodeIds(), shard.getDataNodeIds()));
+        Members members = shard.replicas().version() > 0 ? shard.replicas().findMembers() : null;
+        if (members != null) {
+            replica.changeMembership(shard.replicas().version(), members);
         }
         replica.orderMove(shard.outgoingMove());
     }

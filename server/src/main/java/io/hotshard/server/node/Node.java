@@ -362,7 +362,9 @@ public final class Node implements AutoCloseable {
                 httpCallMonitor.getCounts(),
                 ReleaseName.CURRENT,
                 peers.getProcess().getVersions(),
-                platform.getConfig().settings());
+                platform.getConfig().settings(),
+                runtime.getCachedVersion(),
+                config.cluster().id());
     }
 
     /** Only a leader has followers. */
