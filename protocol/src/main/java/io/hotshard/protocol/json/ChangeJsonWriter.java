@@ -108,9 +108,9 @@ public final class ChangeJsonWriter {
         endLine();
     }
 
-    /** Shows a reader that the page continues, with whitespace before the next line's object, and flushes the stream. */
-    public void writeKeepAlive() throws IOException {
-        output.writeRaw(' ');
+    /** If needsKeepAlive, a space before the next line's object keeps the reader from timing out. */
+    public void flushPartialPage(boolean needsKeepAlive) throws IOException {
+        output.writeRaw(needsKeepAlive ? " " : "");
         output.flush();
     }
 

@@ -74,7 +74,7 @@ public final class JsonChangeFeed implements AutoCloseable {
                 }
             }
             if (page.isPartial()) {
-                output.writeKeepAlive();
+                output.flushPartialPage(failsWhenStalled && page.chunks().isEmpty());
             } else {
                 output.writeCursor(page.cursor(), page.isLast());
             }
