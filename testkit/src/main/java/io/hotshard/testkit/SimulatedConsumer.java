@@ -202,7 +202,7 @@ final class SimulatedConsumer {
             List<R> rows = new ArrayList<>();
             valuesByKey.forEach((key, value) -> {
                 if (key.tableId() == table.getId()) {
-                    ByteReader reader = new ByteReader(value.array());
+                    ByteReader reader = new ByteReader(value.array(), value.arrayOffset(), value.remaining());
                     long partitionId = table.getPartitionKind().getPartitionId(key.partitionHash());
                     Object[] components =
                             table.getKeyLayout().decodeKey(partitionId, key.firstKey(), key.secondKey(), reader);
