@@ -18,6 +18,13 @@ During a deploy, the old version can borrow a row whose schema its catalog lacks
 
 For rows that release 0.4.0 has edited, the reader now gives the defaults to equal elements whose number has grown, unless the list was only extended.
 
+## An independent test of the fix
+| Find | Fix |
+|---|---|
+| An object that moved to another list lost its fields, and two required records that were swapped exchanged theirs | Fields follow the object between all components with an equal schema. A new required record inherits those of its predecessor, as a row does, unless that has moved. |
+| During a deploy, a move between two lists passed for no change | The records are compared for each component |
+| `import --on-conflict replace` reset the fields of unchanged elements, since a file has no objects | An imported row takes the stored fields by the reader's rule of checksums |
+
 ## Cost
 A function of the earlier version that constructs an equal copy of an element, instead of keeping it, used to keep its appended fields, and now resets them. That cannot be told from a replacement by another fan's equal element.
 A writing call encodes each row with such columns once more when it reads it. Rows without unknown fields pay nothing.

@@ -22,6 +22,8 @@ which every later attempt follows without application code. A cancellation follo
 
 A leader of release 0.4.0 would redirect such a call back, so the rule needs the version. A request from before `upgrade finalize` gets its record only when it is retried or cancelled while its function runs.
 
+A backup can have a result without its home record. An independent test showed that `restore` then derived the record in the partition of computed homes, so the result now names the declared one (9 bytes).
+
 ## Cost
 Each write with a `byte[]` home computes one more SHA-256 digest, and takes a second commit if its home was changed. An expired ID of such a function is confirmed on all shards, as for a computed home.
 

@@ -127,8 +127,10 @@ final class ExactImportTest {
 
         importPayments(1, List.of(futureId, unrelatedKey, Long.MAX_VALUE));
 
-        long nextId = callPay(1, 1);
-        assertTrue(futureId < nextId && nextId < unrelatedKey, "nextId=" + nextId);
+        for (long homeId = 0; homeId < 12; homeId++) {
+            long nextId = callPay(homeId, 1);
+            assertTrue(futureId < nextId && nextId < unrelatedKey, "homeId=" + homeId + ", nextId=" + nextId);
+        }
     }
 
     private long callPay(long homeId, long venueId) throws IOException {

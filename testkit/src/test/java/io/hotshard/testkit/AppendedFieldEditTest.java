@@ -11,6 +11,8 @@ import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
 import io.hotshard.api.Since;
+import io.hotshard.api.SystemFunctions;
+import io.hotshard.api.SystemFunctions.ConflictPolicy;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.legacy.LegacyResults;
@@ -65,6 +67,8 @@ final class AppendedFieldEditTest {
     /** With rereadsRow, the function puts and gets the row between its edits. */
     record Edits(long id, List<Edit> edits, boolean rereadsRow) {}
 
+    record Rotation(long id, boolean hasNewPayer) {}
+
     record Content<L>(List<L> lines, @Nullable L hold) {
         Content<L> applyEdit(Edit edit, IntFunction<L> lineFactory) {
             List<L> edited = new ArrayList<>(lines);
@@ -88,6 +92,8 @@ final class AppendedFieldEditTest {
     }
 
     private static final String CODE = "first";
+    private static final Line ANA = new Line(0, "Ana");
+    private static final Line BOB = new Line(0, "Bob");
     private static final PartitionKind KIND = PartitionKind.define("order");
     private static final Table<OldOrder> OLD_ORDERS = Table.defineLendable(1, "orders", KIND, OldOrder.class);
     private static final Table<Order> ORDERS = Table.defineLendable(1, "orders", KIND, Order.class);
@@ -118,7 +124,25 @@ final class AppendedFieldEditTest {
                 return Result.ok();
             });
 
-    private static final Version OLD_VERSION = new Version(List.of(OLD_ORDERS), List.of(EDIT));
+    /** The first line becomes the hold, the hold the payer, and the payer a line. Or the payer is a new object. */
+    private static final TransactionFunction<Rotation, Empty> ROTATE = TransactionFunction.define(
+                    "rotate", Rotation.class, Empty.class)
+            .homeIn(KIND, _ -> 0)
+            .writes((context, request) -> {
+                OldOrder order = context.get(OLD_ORDERS, request.id(), CODE);
+                OldLine payer = request.hasNewPayer() ? new OldLine(0) : order.hold();
+                context.put(
+                        OLD_ORDERS,
+                        new OldOrder(
+                                order.id(),
+                                CODE,
+                                List.of(order.payer()),
+                                order.lines().getFirst(),
+                                payer));
+                return Result.ok();
+            });
+
+    private static final Version OLD_VERSION = new Version(List.of(OLD_ORDERS), List.of(EDIT, ROTATE));
     private static final Version NEW_VERSION = new Version(List.of(ORDERS), List.of(PUT));
     private static final List<Schema> HISTORY =
             List.of(new Catalog(OLD_VERSION).getSchema(), new Catalog(NEW_VERSION).getSchema());
@@ -163,15 +187,7 @@ final class AppendedFieldEditTest {
 
     @Test
     void replacesNoRecordDuringDeployBeforeItKnowsTheNewSchema() {
-        long id = IntStream.range(1, 100)
-                .filter(other -> getShard(other) != getShard(0))
-                .findFirst()
-                .orElseThrow();
-        Catalog newCatalog = createCatalog(NEW_VERSION, 1, 2);
-        getShard(id).findLeader().deliverInput(replica -> replica.updateCatalog(newCatalog));
-        Line ana = new Line(0, "Ana");
-        requests.executeRequest(PUT, new Order(id, CODE, List.of(ana), null, ana, "note"))
-                .requireResult();
+        long id = putOrderDuringDeploy(List.of(ANA), null, ANA);
         requests.executeRequest(EDIT, new Edits(id, List.of(new Edit(EditType.INSERT, 1, 0, 1)), false))
                 .requireResult();
 
@@ -185,6 +201,56 @@ final class AppendedFieldEditTest {
         assertEquals(
                 List.of(new Line(0, ""), new Line(1, "")),
                 requests.exportTable(ORDERS).getFirst().lines());
+    }
+
+    /** The old version gets the row while only its owner has the new schema. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesFieldsWithRecordsBetweenComponents(boolean hasNewPayer) {
+        long id = putOrderDuringDeploy(List.of(ANA), BOB, new Line(0, "Cy"));
+
+        Supplier<CallOutcome<Empty>> outcome =
+                requests.submitCall(ROTATE, new Rotation(id, hasNewPayer), requests.createRequestId(ROTATE));
+        cluster.cluster.runFor(1_000);
+        cluster.deployCatalog(createCatalog(OLD_VERSION, 2, 2));
+        outcome.get().requireResult();
+
+        cluster.deployCatalog(createCatalog(NEW_VERSION, 3, 2));
+        assertEquals(
+                List.of(new Order(
+                        id, CODE, List.of(new Line(0, "Cy")), ANA, hasNewPayer ? new Line(0, "") : BOB, "note")),
+                requests.exportTable(ORDERS));
+    }
+
+    @Test
+    void importsRowWithTheFieldsOfItsUnchangedRecords() {
+        long id = putOrderDuringDeploy(List.of(ANA, BOB), BOB, ANA);
+        cluster.deployCatalog(createCatalog(OLD_VERSION, 2, 2));
+        OldLine line = new OldLine(0);
+        OldOrder imported = new OldOrder(id, CODE, List.of(line, line), new OldLine(1), line);
+
+        requests.executeRequest(
+                        SystemFunctions.IMPORT_ROWS,
+                        SystemFunctionsTest.createBatch(OLD_ORDERS, ConflictPolicy.REPLACE, List.of(imported)))
+                .requireResult();
+
+        cluster.deployCatalog(createCatalog(NEW_VERSION, 3, 2));
+        assertEquals(
+                List.of(new Order(id, CODE, List.of(ANA, BOB), new Line(1, ""), ANA, "note")),
+                requests.exportTable(ORDERS));
+    }
+
+    /** Returns the order's ID, whose shard alone runs the new version. */
+    private long putOrderDuringDeploy(List<Line> lines, @Nullable Line hold, Line payer) {
+        long id = IntStream.range(1, 100)
+                .filter(other -> getShard(other) != getShard(0))
+                .findFirst()
+                .orElseThrow();
+        Catalog newCatalog = createCatalog(NEW_VERSION, 1, 2);
+        getShard(id).findLeader().deliverInput(replica -> replica.updateCatalog(newCatalog));
+        requests.executeRequest(PUT, new Order(id, CODE, lines, hold, payer, "note"))
+                .requireResult();
+        return id;
     }
 
     private SimulatedShard getShard(long id) {

@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.RequestIdentityTest.assertError;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
@@ -15,7 +16,9 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.testkit.RequestIdentityTest.Version;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -132,6 +135,35 @@ final class ChangedArgumentsTest {
 
         assertEquals(expectedResult, cancelHit(7 - firstHostByte).requireResult());
         assertEquals(expectedResult, sendHit(7 - firstHostByte).requireResult());
+    }
+
+    /** A home record commits before its result, but the copy of its shard can end earlier. */
+    @Test
+    void restoresHomeRecordsThatCommittedAfterTheCopyOfTheirShardEnded() throws IOException {
+        List<RequestId> requestIds = new ArrayList<>();
+        SimulatedBackup backup = new ScriptedCommand(cluster.cluster, (_, _, request) -> {
+                    for (int count = 0; request instanceof BackupMessage.GetBarrier && count < 16; count++) {
+                        Address address = new Address(new byte[] {10, 0, (byte) requestIds.size(), 7});
+                        requestIds.add(requests.executeRequest(HIT, address).requestId());
+                    }
+                })
+                .takeBackup();
+
+        try (TallyCluster restored = new TallyCluster(MASKING_CONSTRUCTOR)) {
+            new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).restoreBackup(backup);
+            restored.deployCatalog(MASKING_CONSTRUCTOR.withPause(new FunctionPause(0, Set.of(HIT.getName()))));
+
+            List<Subnet> subnets = restored.cluster.getRequests().exportTable(SUBNETS);
+            assertNotEquals(List.of(), subnets);
+            for (Subnet subnet : subnets) {
+                byte index = subnet.address()[2];
+                CallOutcome<Count> cancellation = restored.cluster
+                        .getRequests()
+                        .submitCancellation(HIT, new Address(new byte[] {10, 0, index, 7}), requestIds.get(index))
+                        .get();
+                assertEquals(Result.ok(new Count(1)), cancellation.requireResult());
+            }
+        }
     }
 
     private void assertResultSurvivesChange(Catalog catalog, Change change) {

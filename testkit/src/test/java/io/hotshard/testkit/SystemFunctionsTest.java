@@ -456,7 +456,7 @@ final class SystemFunctionsTest {
         return DeletionStep.createFirstStep(EMAIL, PartitionKind.computePartitionId(email), email);
     }
 
-    private static <R extends Record> RowBatch createBatch(Table<R> table, ConflictPolicy onConflict, List<R> rows) {
+    static <R extends Record> RowBatch createBatch(Table<R> table, ConflictPolicy onConflict, List<R> rows) {
         RowCodec<R> codec = table.getRowCodec();
         ByteWriter bytes = new ByteWriter();
         for (R row : rows) {

@@ -232,6 +232,11 @@ public record ColumnLayout(Slot root, List<Column> columns) {
                         Arrays.equals(encodeNode(values.get(index)), encodeNode(values.get(index - valuesPerElement))));
     }
 
+    /** Returns the value of node at another position with an equal schema. */
+    static Node copyNode(Node node, Slot slot) {
+        return readNode(slot, new ByteReader(encodeNode(node)), ALL_COLUMNS);
+    }
+
     private static byte[] encodeNode(Node node) {
         ByteWriter bytes = new ByteWriter();
         writeNode(node, ALL_COLUMNS, bytes);

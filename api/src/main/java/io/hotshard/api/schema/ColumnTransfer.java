@@ -6,19 +6,22 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.ValueType.Kind;
 import io.hotshard.api.schema.ColumnLayout.Node;
 import io.hotshard.api.schema.ColumnLayout.Usage;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Transfers the columns that a later version has appended, from the values of one row that an earlier version has read to
- * the value that it writes. A <em>repeated record</em> is one within a list or an optional value. Equal content does not
- * identify it, so it keeps its appended values only if the same object is written.
+ * the value that it writes. Equal content does not identify a nested record, so its appended values follow the object. A
+ * new object gets the defaults, unless it is the updated copy of a required record: one that is in no list or optional value, and
+ * whose predecessor has not moved.
  *
- * <p>Each value is passed without its original keys, and with its repeated records in depth-first order.
+ * <p>Each value is passed without its original keys, and with its nested records in depth-first order.
  */
 public final class ColumnTransfer {
     /** The columns of a table's longest schema, of which the running version knows the first knownColumnCount. */
@@ -34,7 +37,7 @@ public final class ColumnTransfer {
         knownColumnCount = laterLayout.knownColumnCount();
     }
 
-    /** Returns null unless a schema of history appends a field to a repeated record of table. */
+    /** Returns null unless a schema of history appends a field to a nested record of table. */
     public static @Nullable LaterLayout findLaterLayout(Table<?> table, List<Schema> history) {
         int knownColumnCount = ColumnLayout.listColumns(ValueSchema.describeRowValue(table.getRowType()))
                 .size();
@@ -43,54 +46,63 @@ public final class ColumnTransfer {
                 .filter(schema -> schema.id() == table.getId())
                 .map(schema -> ValueSchema.parseFields(schema.fields()).layout())
                 .filter(Objects::nonNull)
-                .filter(layout ->
-                        layout.columns().stream().skip(knownColumnCount).anyMatch(ColumnLayout.Column::isRepeated))
+                .filter(layout -> layout.columns().stream()
+                        .skip(knownColumnCount)
+                        .anyMatch(column -> column.path().size() > 1))
                 .max(Comparator.comparingInt(layout -> layout.columns().size()))
                 .map(layout -> new LaterLayout(layout, knownColumnCount))
                 .orElse(null);
     }
 
     /** value has both the known and the appended columns. */
-    public void addReadValue(ByteReader value, List<Record> repeatedRecords) {
+    public void addReadValue(ByteReader value, List<Record> nestedRecords) {
         lastReadRow = layout.readTree(value, Usage.ROW);
-        addSources(lastReadRow, false, repeatedRecords.iterator());
+        addSources(lastReadRow, nestedRecords.iterator());
     }
 
     /** Writes the appended columns of value, which has only the known ones. */
-    public void writeAppendedColumns(ByteReader value, List<Record> repeatedRecords, ByteWriter output) {
+    public void writeAppendedColumns(ByteReader value, List<Record> nestedRecords, ByteWriter output) {
         Node row = layout.readTree(value, Usage.ROW);
-        copyAppendedValues(row, Objects.requireNonNull(lastReadRow), repeatedRecords.iterator());
+        Set<Node> writtenSources = Collections.newSetFromMap(new IdentityHashMap<>());
+        nestedRecords.forEach(record -> writtenSources.add(sourcesByRecord.get(record)));
+        copyAppendedValues(row, lastReadRow, true, nestedRecords.iterator(), writtenSources);
         layout.writeTree(row, knownColumnCount, Usage.ROW, output);
     }
 
-    private void addSources(Node node, boolean isParentRepeated, Iterator<Record> repeatedRecords) {
-        boolean isRepeated = isParentRepeated || isContainer(node);
-        if (isRepeated && isPresentRecord(node)) {
-            sourcesByRecord.put(repeatedRecords.next(), node);
-        }
+    private void addSources(Node node, Iterator<Record> nestedRecords) {
         for (Node child : node.children()) {
             if (isKnown(Objects.requireNonNull(child))) {
-                addSources(child, isRepeated, repeatedRecords);
+                if (isPresentRecord(child)) {
+                    sourcesByRecord.put(nestedRecords.next(), child);
+                }
+                addSources(child, nestedRecords);
             }
         }
     }
 
-    /** positionalSource is the node at the same position in the last read value, or null within a list or an optional value. */
-    @SuppressWarnings("ReferenceEquality")
-    private void copyAppendedValues(Node node, @Nullable Node positionalSource, Iterator<Record> repeatedRecords) {
-        boolean isRepeated = positionalSource == null || isContainer(node);
-        Node source = !isRepeated
-                ? positionalSource
-                : isPresentRecord(node) ? sourcesByRecord.get(repeatedRecords.next()) : null;
+    /** source is the read record whose appended values node gets. isRequired tells whether node is in no list or optional value. */
+    private void copyAppendedValues(
+            Node node,
+            @Nullable Node source,
+            boolean isRequired,
+            Iterator<Record> nestedRecords,
+            Set<Node> writtenSources) {
         for (int index = 0; index < node.children().length; index++) {
             Node child = Objects.requireNonNull(node.children()[index]);
-            Node sourceChild =
-                    source != null && source.slot().schema() == node.slot().schema() ? source.children()[index] : null;
-            if (isKnown(child)) {
-                copyAppendedValues(child, isRepeated ? null : sourceChild, repeatedRecords);
-            } else if (sourceChild != null) {
-                node.children()[index] = sourceChild;
+            Node predecessor = source != null && index < source.children().length ? source.children()[index] : null;
+            if (!isKnown(child)) {
+                if (predecessor != null
+                        && predecessor.slot().schema().equals(child.slot().schema())) {
+                    node.children()[index] = ColumnLayout.copyNode(predecessor, child.slot());
+                }
+                continue;
             }
+            boolean isChildRequired = isRequired && !isContainer(child);
+            Node childSource = isPresentRecord(child) ? sourcesByRecord.get(nestedRecords.next()) : null;
+            if (childSource == null && isChildRequired && !writtenSources.contains(predecessor)) {
+                childSource = predecessor;
+            }
+            copyAppendedValues(child, childSource, isChildRequired, nestedRecords, writtenSources);
         }
     }
 

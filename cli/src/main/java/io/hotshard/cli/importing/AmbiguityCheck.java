@@ -3,8 +3,10 @@ package io.hotshard.cli.importing;
 import io.hotshard.api.codec.ValueType.Kind;
 import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.cli.importing.CsvSource.Row;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * unless the rows so far have excluded that format. A file's name does not tell which of them it has.
  */
 final class AmbiguityCheck {
+    private static final Pattern LINE_BREAK = Pattern.compile("\r\n?|\n");
+
     private final CsvColumns columns;
     private final int columnCount;
     private final char delimiter;
@@ -43,14 +47,17 @@ final class AmbiguityCheck {
         String text = row.cells().stream()
                 .map(cell -> Objects.requireNonNullElse(cell, ""))
                 .collect(Collectors.joining(String.valueOf(delimiter)));
-        List<String> lines = text.lines().toList();
-        boolean isValidWithoutQuoting = lines.stream()
-                .allMatch(
-                        line -> line.chars().filter(other -> other == delimiter).count() == columnCount - 1);
-        if (isValidWithoutQuoting && (delimiter == '\t' || lines.size() > 1)) {
+        List<String> lines = List.of(LINE_BREAK.split(text, -1));
+        // In the other formats, each of the two quotes would be in a whole row. The lines between them can be empty.
+        isKnownCsv = !isWholeRow(lines.getFirst()) || !isWholeRow(lines.getLast());
+        if (!isKnownCsv && (delimiter == '\t' || lines.size() > 1)) {
             throw createError(row, row.firstQuotedIndex(), "a leading quote is text in other formats than CSV");
         }
-        isKnownCsv = true;
+    }
+
+    private boolean isWholeRow(String line) {
+        List<@Nullable String> cells = Arrays.asList(line.split(Pattern.quote(String.valueOf(delimiter)), -1));
+        return cells.size() == columnCount || isValidPostgresqlText(cells);
     }
 
     private void checkEscapes(Row row) {
@@ -67,7 +74,7 @@ final class AmbiguityCheck {
                 emptyStringIndex = index;
             }
         }
-        canBePostgresqlText &= escapeIndex < 0 || isValidPostgresqlText(row);
+        canBePostgresqlText &= escapeIndex < 0 || isValidPostgresqlText(row.cells());
         if (canBePostgresqlText && escapeIndex >= 0) {
             throw createError(row, escapeIndex, "a backslash starts an escape only in PostgreSQL's text format");
         } else if (canBePostgresqlText && emptyStringIndex >= 0) {
@@ -76,10 +83,9 @@ final class AmbiguityCheck {
         }
     }
 
-    private boolean isValidPostgresqlText(Row row) {
+    private boolean isValidPostgresqlText(List<@Nullable String> parts) {
         try {
-            List<@Nullable String> cells = PostgresqlText.decodeCells(row.lineNumber(), row.cells(), delimiter);
-            return cells.size() == columnCount;
+            return PostgresqlText.decodeCells(0, parts, delimiter).size() == columnCount;
         } catch (LineException _) {
             return false;
         }

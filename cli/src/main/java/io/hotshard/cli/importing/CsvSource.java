@@ -57,11 +57,12 @@ public final class CsvSource implements RowSource {
         if (reader.read() != BYTE_ORDER_MARK) {
             reader.reset();
         }
-        delimiter = findDelimiter(reader);
+        boolean hasQuoting = format == null || format == FileFormat.CSV;
+        delimiter = findDelimiter(reader, hasQuoting ? ',' : '\t');
         hasEscapes = format == FileFormat.POSTGRESQL;
         parser = QuoteReportingParser.createParser(reader, delimiter.isPadded());
         CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter.character());
-        parser.setSchema(format == null || format == FileFormat.CSV ? schema : schema.withoutQuoteChar());
+        parser.setSchema(hasQuoting ? schema : schema.withoutQuoteChar());
         Row header = readRow(false);
         if (header == null) {
             throw new LineException(1, "the CSV input has no header");
@@ -73,9 +74,9 @@ public final class CsvSource implements RowSource {
     }
 
     /** No column name contains a delimiter, so the first one in the header is the input's. */
-    private static Delimiter findDelimiter(BufferedReader reader) throws IOException {
+    private static Delimiter findDelimiter(BufferedReader reader, char singleColumnDelimiter) throws IOException {
         reader.mark(MAX_HEADER_CHARS + 1);
-        Delimiter delimiter = new Delimiter(',', false);
+        Delimiter delimiter = new Delimiter(singleColumnDelimiter, false);
         boolean hasName = false;
         for (int index = 0; index < MAX_HEADER_CHARS; index++) {
             int character = reader.read();

@@ -118,6 +118,8 @@ final class RowSourceTest {
                         header + "2\ta\tb\t\n", "line 3, column 4: an empty cell",
                         header + "2\ta\tC:\\data\tc\n3\t\"a\tb\tc\n4\ta\"\tb\tc\n", "line 4, column 2: a leading quote",
                         HEADER + "1,a,\"The Dome\n2,a,Club 12\"\n", "line 2, column 3: a leading quote",
+                        header + "2\ta\t\"The Dome\tc\n\n3\ta\tClub 12\"\tc\n", "line 3, column 3: a leading quote",
+                        HEADER + "1,a,\"The Dome\n2,a,b\\,c\n3,a\\,b,Club 12\"\n", "line 2, column 3: a leading quote",
                         HEADER + "1,a,b\\,\n", "line 2, column 3: a backslash")
                 .forEach((text, expected) -> assertError(expected, () -> readRows(openText(text, null))));
     }
@@ -141,6 +143,21 @@ final class RowSourceTest {
                 .convertRows((_, json) -> rows.add(new String(json, UTF_8)));
 
         assertEquals(List.of("{\"word\":\"\"}", "{\"word\":\" \"}"), rows);
+    }
+
+    @Test
+    void keepsCommasInTheOnlyColumnOfTextFormats() throws IOException {
+        record Word(@PartitionId String word) {}
+        Table<Word> table = Table.define(2, "words", PartitionKind.define("word"), Word.class);
+        List<String> rows = new ArrayList<>();
+
+        for (FileFormat format : List.of(FileFormat.TSV, FileFormat.POSTGRESQL)) {
+            new CsvSource(new ByteArrayInputStream("word\nSmith,\n".getBytes(UTF_8)), UTF_8, table, format)
+                    .readChunk()
+                    .convertRows((_, json) -> rows.add(new String(json, UTF_8)));
+        }
+
+        assertEquals(List.of("{\"word\":\"Smith,\"}", "{\"word\":\"Smith,\"}"), rows);
     }
 
     @Test

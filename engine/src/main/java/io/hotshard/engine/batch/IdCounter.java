@@ -137,12 +137,10 @@ final class IdCounter {
         raiseLastId(IdEpochs.createId(getEpoch(), computeClockCounter()));
     }
 
-    /** Continues above key, if that can be an ID of a cluster whose clocks were ahead. */
-    void skipImportedKey(long key) {
-        long maxCounter = computeClockCounter() + (MAX_IMPORTED_LEAD_MS - shiftMs) * MAX_IDS_PER_MILLI;
-        if (key > lastId && key <= IdEpochs.createId(getEpoch(), Math.clamp(maxCounter, 0, MAX_CLOCK_COUNTER))) {
-            setLastId(key);
-        }
+    /** Returns the greatest key that an import treats as an ID of a cluster whose clocks were ahead. */
+    long getMaxImportedId() {
+        long maxCounter = computeClockCounter() + MAX_IMPORTED_LEAD_MS * MAX_IDS_PER_MILLI;
+        return IdEpochs.createId(getEpoch(), Math.min(maxCounter, MAX_CLOCK_COUNTER));
     }
 
     /** Continues above every ID that a lost history can have allocated in the epoch of lostId. */

@@ -312,9 +312,9 @@ public final class ShardMetadata {
         ids.skipIdsOfOtherClusters();
     }
 
-    /** See {@link IdCounter#skipImportedKey}. */
-    public void skipImportedKey(long key) {
-        ids.skipImportedKey(key);
+    /** See {@link IdCounter#getMaxImportedId}. */
+    public long getMaxImportedId() {
+        return ids.getMaxImportedId();
     }
 
     /** Continues in a later epoch than that of lostId, which is the last ID of a lost history that another node knows. */

@@ -46,6 +46,9 @@ public final class ClientCall extends TransactionCall {
     /** The home that the running version selects. It equals partitionHash if homeRole is HOME. */
     public long selectedHomeHash;
 
+    /** Valid only for the two roles of an array home. */
+    public long declaredHomeHash;
+
     public long hintedPartitionHash;
     /** A client that still waits sends another attempt before this time, which then extends it. */
     public long abandonedNs;

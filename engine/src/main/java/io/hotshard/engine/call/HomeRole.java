@@ -14,5 +14,11 @@ public enum HomeRole {
      */
     DECLARED_ARRAY_HOME,
     /** The call executes here, even if the running version computes another home. */
-    RECORDED_HOME
+    RECORDED_HOME,
+    /** The same, if the home record is in a DECLARED_ARRAY_HOME. */
+    CHANGED_ARRAY_HOME;
+
+    public boolean followsHomeRecord() {
+        return this == RECORDED_HOME || this == CHANGED_ARRAY_HOME;
+    }
 }

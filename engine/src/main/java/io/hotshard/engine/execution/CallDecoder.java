@@ -110,18 +110,29 @@ final class CallDecoder {
         if (!(signature.hasComputedHome() || hasArrayHome) || signature.readOnly() || !hasRequestId(frame)) {
             return true;
         }
+        if (hasArrayHome) {
+            return tryAssignArrayHomeRole(call, signature, frame);
+        }
         if (call.hasFlag(CallFlags.FOLLOWS_HOME_RECORD)) {
             call.homeRole = HomeRole.RECORDED_HOME;
             return true;
-        }
-        if (hasArrayHome) {
-            call.homeRole = HomeRole.DECLARED_ARRAY_HOME;
-            return checkDeclaredHome(call, signature, frame);
         }
         call.homeRole = HomeRole.RECORD_PARTITION;
         long recordPartitionHash =
                 HomeRedirect.hashRecordPartition(signature.id(), call.requestIdHigh, call.requestIdLow);
         return checkPartition(call, Target.RECORD_PARTITION, recordPartitionHash);
+    }
+
+    private boolean tryAssignArrayHomeRole(ClientCall call, FunctionSignature signature, CallFrame frame) {
+        try {
+            call.declaredHomeHash = signature.hashDeclaredHome(wrapArguments(frame));
+        } catch (MalformedDataException _) {
+            // No version executes these arguments.
+            return true;
+        }
+        boolean followsRecord = call.hasFlag(CallFlags.FOLLOWS_HOME_RECORD);
+        call.homeRole = followsRecord ? HomeRole.CHANGED_ARRAY_HOME : HomeRole.DECLARED_ARRAY_HOME;
+        return followsRecord || checkPartition(call, Target.HOME, call.declaredHomeHash);
     }
 
     private boolean bindArguments(

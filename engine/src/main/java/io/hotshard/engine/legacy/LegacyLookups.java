@@ -3,7 +3,6 @@ package io.hotshard.engine.legacy;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.engine.call.ClientCall;
-import io.hotshard.engine.call.HomeRole;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -29,7 +28,7 @@ public final class LegacyLookups {
     public static boolean mayHaveOtherHome(ClientCall call) {
         return hasLegacyId(call)
                 && call.signature != null
-                && call.homeRole != HomeRole.RECORDED_HOME
+                && !call.homeRole.followsHomeRecord()
                 && call.catalog
                         .getLegacyResults()
                         .mayHaveOtherHome(call.signature, RequestId.getTimestampMs(call.requestIdHigh));

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.HomeRedirect;
+import java.util.OptionalLong;
 
 /**
  * Passes on the effects of a backup, and adds the home record of each result that has one. The record commits first, but
@@ -28,15 +29,19 @@ public final class HomeRecordRestorer implements EffectRouter {
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
         target.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
         stored.readHeader(result, offset, length);
-        if (stored.getHomeRecordFunctionId().isEmpty()) {
+        OptionalLong recordPartitionHash = stored.findRecordPartition(requestIdHigh, requestIdLow);
+        if (recordPartitionHash.isEmpty()) {
             return;
         }
         homeRecord.clear();
         stored.copyFingerprints(homeRecord);
         homeRecord.writeBytes(new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, partitionHash).encodeReply());
-        long recordPartitionHash = HomeRedirect.hashRecordPartition(
-                stored.getHomeRecordFunctionId().getAsInt(), requestIdHigh, requestIdLow);
         target.addResult(
-                recordPartitionHash, requestIdHigh, requestIdLow, homeRecord.getArray(), 0, homeRecord.getLength());
+                recordPartitionHash.getAsLong(),
+                requestIdHigh,
+                requestIdLow,
+                homeRecord.getArray(),
+                0,
+                homeRecord.getLength());
     }
 }

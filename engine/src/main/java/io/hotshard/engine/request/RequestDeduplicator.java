@@ -206,7 +206,9 @@ public final class RequestDeduplicator {
         clearResult(result);
         StoredResult.writeFingerprints(
                 result, epoch, call.fingerprint, call.getConstructedFingerprint(), LegacyLookups.hasLegacyId(call));
-        if (call.homeRole == HomeRole.RECORDED_HOME) {
+        if (call.homeRole == HomeRole.CHANGED_ARRAY_HOME) {
+            StoredResult.writeDeclaredHomeTag(result, call.declaredHomeHash);
+        } else if (call.homeRole == HomeRole.RECORDED_HOME) {
             StoredResult.writeHomeRecordTag(result, call.getFunctionId());
         }
         headerBytes = result.getLength();

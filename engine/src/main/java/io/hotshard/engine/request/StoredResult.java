@@ -4,23 +4,27 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.Fingerprints;
+import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.legacy.LegacyFingerprints;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /**
  * Writes and reads the header of a request's stored result. The reader is reusable.
  *
  * <pre>
- * epoch:1 fingerprint:8 [CONSTRUCTED_TAG:1 fingerprint:8] [HOME_RECORD_TAG:1 functionId:4] reply
+ * epoch:1 fingerprint:8 [CONSTRUCTED_TAG:1 fingerprint:8] [HOME_RECORD_TAG:1 functionId:4 | DECLARED_HOME_TAG:1 partitionHash:8] reply
  * </pre>
  *
  * The first fingerprint is of the arguments as they were sent, and the second of those that the constructor made of them.
- * functionId is present if a home record points to the result. No reply starts with a tag. Layouts 1 to 3 wrote no tags,
+ * functionId is present if a home record points to the result. From cluster version 3, partitionHash replaces it if the record is in a declared home.
+ * No reply starts with a tag. Layouts 1 to 3 wrote no tags,
  * and {@link LegacyFingerprints}.
  */
 final class StoredResult {
     private static final int CONSTRUCTED_TAG = 0x40;
     private static final int HOME_RECORD_TAG = 0x41;
+    private static final int DECLARED_HOME_TAG = 0x42;
     private static final int NARROW_HEADER_BYTES = 1 + Integer.BYTES;
     private static final int UNTAGGED_HEADER_BYTES = 1 + Long.BYTES;
 
@@ -30,6 +34,7 @@ final class StoredResult {
     private long sentFingerprint;
     private long constructedFingerprint;
     private OptionalInt homeRecordFunctionId = OptionalInt.empty();
+    private OptionalLong declaredHomeHash = OptionalLong.empty();
 
     /** alwaysTags distinguishes the result from a legacy one, even if both fingerprints are equal. */
     static void writeFingerprints(
@@ -47,6 +52,11 @@ final class StoredResult {
         result.writeInt(functionId);
     }
 
+    static void writeDeclaredHomeTag(ByteWriter result, long partitionHash) {
+        result.writeByte(DECLARED_HOME_TAG);
+        result.writeLong(partitionHash);
+    }
+
     void readHeader(byte[] result, int offset, int length) {
         reader.wrap(result, offset + 1, length - 1);
         boolean isWide = ((long) result[offset + NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprints.WIDE_FLAG) != 0;
@@ -54,6 +64,7 @@ final class StoredResult {
         sentFingerprint = isWide ? reader.readLong() : reader.readInt();
         constructedFingerprint = tryReadTag(CONSTRUCTED_TAG) ? reader.readLong() : sentFingerprint;
         homeRecordFunctionId = tryReadTag(HOME_RECORD_TAG) ? OptionalInt.of(reader.readInt()) : OptionalInt.empty();
+        declaredHomeHash = tryReadTag(DECLARED_HOME_TAG) ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
         hasTags = reader.getPosition() - offset > UNTAGGED_HEADER_BYTES;
     }
 
@@ -81,8 +92,12 @@ final class StoredResult {
         return !hasTags;
     }
 
-    OptionalInt getHomeRecordFunctionId() {
-        return homeRecordFunctionId;
+    /** Returns the hash of the partition whose home record points to this result, if one does. */
+    OptionalLong findRecordPartition(long requestIdHigh, long requestIdLow) {
+        return homeRecordFunctionId.isEmpty()
+                ? declaredHomeHash
+                : OptionalLong.of(
+                        HomeRedirect.hashRecordPartition(homeRecordFunctionId.getAsInt(), requestIdHigh, requestIdLow));
     }
 
     /** Starts another result of the same request. */

@@ -3,6 +3,7 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.SystemFunctions.Conflict;
 import io.hotshard.api.SystemFunctions.ConflictPolicy;
+import io.hotshard.api.SystemFunctions.FutureIds;
 import io.hotshard.api.SystemFunctions.ImportResult;
 import io.hotshard.api.SystemFunctions.RowBatch;
 import io.hotshard.api.SystemFunctions.RowCounts;
@@ -42,15 +43,15 @@ final class RowImporter {
 
     ImportResult importRows() {
         metadata.skipIdsOfOtherClusters();
+        if (batch.minLastId() != null) {
+            metadata.raiseLastId(Math.min(batch.minLastId(), metadata.getMaxImportedId()));
+        }
         ByteReader rows = new ByteReader(batch.rows());
         Conflict conflict = null;
         for (int index = 0; rows.hasRemaining() && conflict == null && !transaction.hasMissingRows(); index++) {
             long partitionId = rows.readSignedVarLong();
             long firstKey = rows.readSignedVarLong();
             long secondKey = rows.readSignedVarLong();
-            metadata.skipImportedKey(partitionId);
-            metadata.skipImportedKey(firstKey);
-            metadata.skipImportedKey(secondKey);
             int length = rows.readLength();
             value.wrap(batch.rows(), rows.skipBytes(length), length);
             if (index == 0 || transaction.isRowPresent(table, partitionId, firstKey, secondKey)) {
@@ -62,7 +63,8 @@ final class RowImporter {
         return new ImportResult(
                 new RowCounts(insertedCount, replacedCount, identicalCount, skippedCount),
                 deferredIndexes.build().toArray(),
-                conflict);
+                conflict,
+                new FutureIds(metadata.getLastId(), metadata.getMaxImportedId()));
     }
 
     private @Nullable Conflict importRow(int index, long partitionId, long firstKey, long secondKey) {

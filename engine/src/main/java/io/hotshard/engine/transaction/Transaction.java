@@ -459,8 +459,15 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         if (unknownFields.isEmpty()) {
             values.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
         } else {
-            // Unknown fields must follow exactly the running version's.
+            // Unknown fields must follow exactly the running version's. A file has no objects that were read, so the
+            // stored ones go to the nested records with the same content, unless the file has its own.
             R row = Objects.requireNonNull(decodeRow(table, partitionId, firstKey, secondKey, value));
+            RowKey key = createKey(table, partitionId, firstKey, secondKey);
+            ByteWriter unknownBytes = new ByteWriter();
+            unknownFields.appendStoredFields(key, unknownBytes);
+            if (unknownBytes.getLength() > 0) {
+                unknownFields.retainFields(table, key, row, new ByteReader(unknownBytes.toByteArray()), true);
+            }
             table.getRowCodec().encodeValue(row, values);
             appendUnknownFields(table, partitionId, firstKey, secondKey, row, offset);
         }

@@ -10,13 +10,18 @@ import io.hotshard.api.schema.ColumnTransfer.LaterLayout;
 import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.json.RecordAccess;
+import io.hotshard.protocol.json.RecordAccess.NestedRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class UnknownFields {
     /** An encoded value with its unknown fields. The function can later change a list of the decoded row. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record ReadValue(byte[] bytes, List<Record> repeatedRecords) {}
+    private record ReadValue(byte[] bytes, List<Record> nestedRecords) {}
 
     private static final class ReadRow {
         /** Those that transfer has yet to get. Most rows are never written, so they are parsed at the first write. */
@@ -34,7 +39,7 @@ final class UnknownFields {
 
         // Both are those of the last read.
         byte[] unknownBytes = {};
-        List<Record> repeatedRecords = List.of();
+        List<NestedRecord> nestedRecords = List.of();
 
         @Nullable
         ColumnTransfer transfer;
@@ -72,13 +77,13 @@ final class UnknownFields {
         ReadRow readRow = rowsByKey.computeIfAbsent(key, _ -> new ReadRow());
         readRow.unknownBytes = value.readBytes(value.getRemainingBytes());
         if (isWritable && lacksShardSchema()) {
-            readRow.repeatedRecords = RecordAccess.listRepeatedRecords(row);
+            readRow.nestedRecords = RecordAccess.listNestedRecords(row);
         } else if (isWritable && findLaterLayout(table) != null) {
             // The constructor can have changed a stored list, so row is encoded again.
             ByteWriter bytes = new ByteWriter();
             table.getRowCodec().encodeValue(row, bytes);
             bytes.writeBytes(readRow.unknownBytes);
-            readRow.values.add(new ReadValue(bytes.toByteArray(), RecordAccess.listRepeatedRecords(row)));
+            readRow.values.add(new ReadValue(bytes.toByteArray(), listNestedRecords(row)));
         }
     }
 
@@ -101,19 +106,18 @@ final class UnknownFields {
         }
         if (readRow.transfer == null && readRow.values.isEmpty()) {
             value.writeBytes(readRow.unknownBytes);
-            return readRow.repeatedRecords.isEmpty()
-                    || startsWithSameObjects(RecordAccess.listRepeatedRecords(row), readRow.repeatedRecords);
+            return readRow.nestedRecords.isEmpty()
+                    || keepsPositions(readRow.nestedRecords, RecordAccess.listNestedRecords(row));
         }
         if (readRow.transfer == null) {
             readRow.transfer = new ColumnTransfer(Objects.requireNonNull(findLaterLayout(table)));
         }
         for (ReadValue read : readRow.values) {
-            readRow.transfer.addReadValue(skipKeys(table, new ByteReader(read.bytes)), read.repeatedRecords);
+            readRow.transfer.addReadValue(skipKeys(table, new ByteReader(read.bytes)), read.nestedRecords);
         }
         readRow.values.clear();
         ByteReader knownColumns = new ByteReader(value.getArray(), offset, value.getLength() - offset);
-        readRow.transfer.writeAppendedColumns(
-                skipKeys(table, knownColumns), RecordAccess.listRepeatedRecords(row), value);
+        readRow.transfer.writeAppendedColumns(skipKeys(table, knownColumns), listNestedRecords(row), value);
         return true;
     }
 
@@ -143,9 +147,35 @@ final class UnknownFields {
         return value;
     }
 
+    private static List<Record> listNestedRecords(Record row) {
+        return RecordAccess.listNestedRecords(row).stream()
+                .map(NestedRecord::value)
+                .toList();
+    }
+
+    /** Returns whether the read bytes still fit: each list and optional value was only extended, and no required record has moved. */
     @SuppressWarnings("ReferenceEquality")
-    private static boolean startsWithSameObjects(List<Record> records, List<Record> prefix) {
-        return records.size() >= prefix.size()
-                && IntStream.range(0, prefix.size()).allMatch(index -> records.get(index) == prefix.get(index));
+    private static boolean keepsPositions(List<NestedRecord> readRecords, List<NestedRecord> writtenRecords) {
+        Map<String, Queue<Record>> writtenByPath = new HashMap<>();
+        Set<Record> writtenObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (NestedRecord written : writtenRecords) {
+            writtenByPath
+                    .computeIfAbsent(written.path(), _ -> new ArrayDeque<>())
+                    .add(written.value());
+            writtenObjects.add(written.value());
+        }
+        Set<Record> readObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+        readRecords.forEach(read -> readObjects.add(read.value()));
+        for (NestedRecord read : readRecords) {
+            Queue<Record> successors = writtenByPath.get(read.path());
+            Record successor = successors == null ? null : successors.poll();
+            if (successor != read.value()
+                    && (read.isRepeated()
+                            || writtenObjects.contains(read.value())
+                            || readObjects.contains(successor))) {
+                return false;
+            }
+        }
+        return true;
     }
 }

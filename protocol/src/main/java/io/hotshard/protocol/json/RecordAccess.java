@@ -49,32 +49,36 @@ public final class RecordAccess {
         return nullCount;
     }
 
-    /** Returns the records that the lists and optional values of record contain at any depth, in depth-first order. */
-    public static List<Record> listRepeatedRecords(Record record) {
-        List<Record> records = new ArrayList<>();
-        addComponentRecords(record, false, records);
+    /** A record within another. path has the names of the components that lead to it, and isRepeated tells whether one is a list or optional. */
+    public record NestedRecord(Record value, String path, boolean isRepeated) {}
+
+    /** Returns the records that record contains at any depth, in depth-first order. */
+    public static List<NestedRecord> listNestedRecords(Record record) {
+        List<NestedRecord> records = new ArrayList<>();
+        addComponentRecords(new NestedRecord(record, "", false), records);
         return records;
     }
 
-    private static void addComponentRecords(Record record, boolean isRepeated, List<Record> output) {
-        RecordAccess access = getAccess(record.getClass());
+    private static void addComponentRecords(NestedRecord parent, List<NestedRecord> output) {
+        RecordAccess access = getAccess(parent.value.getClass());
         for (RecordSchema.Component component : access.getComponents()) {
             ValueType type = component.type();
             if (type.getInnermostType().kind() == ValueType.Kind.RECORD) {
-                addValueRecords(access.getValue(record, component), type, isRepeated || type.optional(), output);
+                String path = parent.path + "." + component.getName();
+                boolean isRepeated = parent.isRepeated || type.optional() || type.kind() == ValueType.Kind.LIST;
+                addValueRecords(access.getValue(parent.value, component), path, isRepeated, output);
             }
         }
     }
 
     private static void addValueRecords(
-            @Nullable Object value, ValueType type, boolean isRepeated, List<Record> output) {
-        if (value != null && type.kind() == ValueType.Kind.LIST) {
-            ((List<?>) value).forEach(element -> addValueRecords(element, type.requireElementType(), true, output));
-        } else if (value instanceof Record record) {
-            if (isRepeated) {
-                output.add(record);
-            }
-            addComponentRecords(record, isRepeated, output);
+            @Nullable Object value, String path, boolean isRepeated, List<NestedRecord> output) {
+        if (value instanceof Record record) {
+            NestedRecord nested = new NestedRecord(record, path, isRepeated);
+            output.add(nested);
+            addComponentRecords(nested, output);
+        } else if (value instanceof List<?> elements) {
+            elements.forEach(element -> addValueRecords(element, path, isRepeated, output));
         }
     }
 
