@@ -11,6 +11,8 @@ import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RateLimitedLog;
@@ -55,8 +57,8 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
-    /** The directory had only shardCount shards after a leader had reached timeMs. */
-    private record ShardCountProof(int shardCount, long timeMs) {}
+    /** The worker fetched state at fetchedNs, after a leader had reached timeMs. */
+    private record DatedState(ClusterState state, long timeMs, long fetchedNs) {}
 
     private final Archive archive;
     private final Resources resources;
@@ -74,14 +76,16 @@ public final class ArchiveWorker implements AutoCloseable {
     private final ObjectScrubber scrubber;
     private final StreamWriter writer;
     private final ApplicationArchiver applications;
+    private final PauseHistory pauses;
     private long sequence;
     private long checkpointSequence;
     private long lastRoundNs;
     private volatile boolean isBusy = true;
     private boolean isPruningDue;
     private volatile StoredLog stored;
-    private volatile boolean hasUnlistedShards;
-    private volatile @Nullable ShardCountProof shardCountProof;
+    private volatile boolean needsDatedState;
+    private volatile @Nullable DatedState datedState;
+    private volatile long archivedTimeMs;
 
     /** Until then, another worker can be active. */
     private volatile boolean hasWritten;
@@ -110,12 +114,16 @@ public final class ArchiveWorker implements AutoCloseable {
         if (head != null) {
             resumeChains(head);
         }
+        archivedTimeMs = tailsByShardId.isEmpty() ? 0 : computeArchivedTimeMs();
+        pauses = new PauseHistory(storedCatalog.pauses(), archivedTimeMs);
+        recordPauses(archivedTimeMs);
         stored = new StoredLog(sequence - 1, checkpointSequence, storedCatalog, sequence);
         scrubber = new ObjectScrubber(stream, damage, resources.baseEnvironment(), () -> stored);
     }
 
     /** Writes the next log object. Returns whether more entries are waiting. */
     public boolean archiveLog() throws IOException {
+        advanceSpareShards();
         for (int shardId = options.slice().index();
                 shardId < logClient.getDirectory().getShardCount();
                 shardId += options.slice().count()) {
@@ -136,12 +144,17 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Learns of new shards and moved replicas. */
     public void refreshDirectory() throws IOException {
-        Long barrierTimeMs = hasUnlistedShards ? findBarrierTimeMs() : null;
+        Long barrierTimeMs = needsDatedState ? findBarrierTimeMs() : null;
+        long earliestMs = archivedTimeMs;
         logClient.refreshState();
+        recordPauses(earliestMs);
         baseClient.setState(logClient.getState());
-        shardCountProof = barrierTimeMs == null
+        datedState = barrierTimeMs == null
                 ? null
-                : new ShardCountProof(logClient.getDirectory().getShardCount(), barrierTimeMs);
+                : new DatedState(
+                        logClient.getState(),
+                        barrierTimeMs,
+                        resources.logEnvironment().getMonotonicNs());
     }
 
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
@@ -178,7 +191,15 @@ public final class ArchiveWorker implements AutoCloseable {
                 .map(range -> new Moment(range.shardId(), Long.MIN_VALUE))
                 .toList();
         return new StreamCatalog(
-                directory.getShardCount(), 0, List.of(), firstUses, List.of(), List.of(), List.of(), List.of());
+                directory.getShardCount(),
+                0,
+                List.of(),
+                firstUses,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     private void resumeChains(ArchiveStream.Head head) throws IOException {
@@ -200,6 +221,20 @@ public final class ArchiveWorker implements AutoCloseable {
         }
     }
 
+    /** The state of logClient must have been read after the shards' time earliestMs. */
+    private void recordPauses(long earliestMs) {
+        pauses.recordReading(
+                PausedFunctions.readNames(logClient.getState()),
+                earliestMs,
+                resources.wallTimeMs().getAsLong());
+    }
+
+    private long computeArchivedTimeMs() {
+        return tailsByShardId.values().stream()
+                .mapToLong(ChainTail::getThroughMs)
+                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+    }
+
     private List<ChainTail> listAllTails() {
         return Stream.concat(tailsByShardId.values().stream(), backfills.listTails().stream())
                 .toList();
@@ -208,7 +243,12 @@ public final class ArchiveWorker implements AutoCloseable {
     private void planShard(int shardId) {
         ChainTail tail = tailsByShardId.get(shardId);
         if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
-            catalog.recordAbandonment(shardId, resources.wallTimeMs().getAsLong());
+            long abandonedMs = tail != null
+                            && tail.getSpareProof()
+                                    .holdsAt(resources.logEnvironment().getMonotonicNs())
+                    ? tail.getThroughMs()
+                    : resources.wallTimeMs().getAsLong();
+            catalog.recordAbandonment(shardId, abandonedMs);
             endChains(shardId, "the shard was abandoned");
         } else if (tail == null && catalog.isNewShard(shardId)) {
             startEmptyChain(shardId, Long.MIN_VALUE);
@@ -228,10 +268,12 @@ public final class ArchiveWorker implements AutoCloseable {
                 .filter(shardId -> shardId >= shardCount
                         && shardId % options.slice().count() == options.slice().index())
                 .toList();
-        hasUnlistedShards = !shardIds.isEmpty();
-        ShardCountProof proof = shardCountProof;
+        needsDatedState = !shardIds.isEmpty()
+                || tailsByShardId.values().stream()
+                        .anyMatch(tail -> tail.getSpareProof().isPending());
+        DatedState proof = datedState;
         for (int shardId : shardIds) {
-            if (proof == null || shardId < proof.shardCount()) {
+            if (proof == null || shardId < proof.state().getDirectory().getShardCount()) {
                 continue;
             }
             ChainTail tail = tailsByShardId.get(shardId);
@@ -245,6 +287,16 @@ public final class ArchiveWorker implements AutoCloseable {
                 if (needsRenewal(tail)) {
                     addBase(shardId, createEmptyBase(proof.timeMs(), Math.max(checkpointSequence, tail.getChainId())));
                 }
+            }
+        }
+    }
+
+    /** No time waits for a shard without ranges whose nodes have stopped. */
+    private void advanceSpareShards() {
+        DatedState dated = datedState;
+        for (ChainTail tail : tailsByShardId.values()) {
+            if (dated != null && tail.getSpareProof().recordState(dated.state(), dated.fetchedNs())) {
+                tail.applyBarrierTime(Math.max(dated.timeMs(), tail.getThroughMs()));
             }
         }
     }
@@ -430,7 +482,8 @@ public final class ArchiveWorker implements AutoCloseable {
             backfills.removePrunedTails();
             isPruningDue = false;
         }
-        StreamCatalog nextCatalog = catalog.createCatalog(IsolationList.formatEntries(logClient.getState()));
+        StreamCatalog nextCatalog =
+                catalog.createCatalog(IsolationList.formatEntries(logClient.getState()), pauses.listPauses());
         boolean isCheckpoint = isCheckpointDue || !hasWritten || !nextCatalog.equals(stored.catalog());
         checkpointSequence = isCheckpoint ? sequence : checkpointSequence;
         LogObject.Builder object = new LogObject.Builder(stream.objects(), stream.getLogName(sequence));
@@ -448,6 +501,7 @@ public final class ArchiveWorker implements AutoCloseable {
                 requests.stream().mapToLong(BaseCopier.Request::startSequence).reduce(sequence + 1, Math::min);
         stored = new StoredLog(sequence++, checkpointSequence, nextCatalog, minPendingSequence);
         hasWritten = true;
+        archivedTimeMs = computeArchivedTimeMs();
         listAllTails().forEach(ChainTail::markWritten);
         for (ChainTail tail : endedTails) {
             tailsByShardId.remove(tail.getShardId());
@@ -467,15 +521,13 @@ public final class ArchiveWorker implements AutoCloseable {
             pruneCatalog(pruned, last.checkpointSequence());
             isPruningDue = true;
             stream.deleteUnusedObjects(
-                    pruned.createCatalog(List.of()), last.minPendingSequence(), resources.logEnvironment());
+                    pruned.createCatalog(List.of(), List.of()), last.minPendingSequence(), resources.logEnvironment());
         }
     }
 
     /** The retention period ends at the slice's last restorable time, so neither an outage nor one wrong clock shortens it. */
     private void pruneCatalog(CatalogEditor editor, long minPendingSequence) {
-        long endMs = tailsByShardId.values().stream()
-                .mapToLong(ChainTail::getThroughMs)
-                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+        long endMs = computeArchivedTimeMs();
         if (endMs > options.retentionMs()) {
             editor.pruneChains(endMs - options.retentionMs(), minPendingSequence);
         }

@@ -312,9 +312,9 @@ public final class ShardMetadata {
         ids.skipIdsOfOtherClusters();
     }
 
-    /** See {@link IdCounter#skipImportedKey}. */
-    public void skipImportedKey(long key) {
-        ids.skipImportedKey(key);
+    /** See {@link IdCounter#getMaxImportedId}. */
+    public long getMaxImportedId() {
+        return ids.getMaxImportedId();
     }
 
     /** Continues in a later epoch than that of lostId, which is the last ID of a lost history that another node knows. */
@@ -389,6 +389,12 @@ public final class ShardMetadata {
                 bounds == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : bounds.expiredTimestamps();
         ids.continueAfterRestore(counters, lastScheduledCallId);
         inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
+    }
+
+    /** Precedes the loading of a backup, whose results can be older than a floor that a shorter retention has set. */
+    public void lowerFloorForRestore() {
+        expiry.lowerFloorToRetention();
+        inheritedBounds.lowerFloors();
     }
 
     /** Must be told of every result that the shard stores. */

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.ChangeType;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.PartitionId;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Table;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.Change;
 import io.hotshard.client.ChangeFeed;
@@ -139,6 +141,40 @@ final class ChangeFeedTest {
     }
 
     @Test
+    void refusesATableForGoodOnlyIfItHasMissedNoDeploy() throws IOException, InterruptedException {
+        startCluster(3, Transport.LOOPBACK, Map.of(), null);
+        cluster.stopNode(1);
+        cluster.stopNode(2);
+
+        assertRefusal(503, "UNAVAILABLE", "'tables':['unknown']");
+    }
+
+    public record UndecodableWallet(@PartitionId long fanId, long balanceCents) {
+        public UndecodableWallet {
+            if (balanceCents > 0) {
+                throw new NoClassDefFoundError("balanceCents=" + balanceCents);
+            }
+        }
+    }
+
+    @Test
+    void returnsNoFurtherCursorAfterAnErrorInAPage() throws IOException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), null);
+        Table<UndecodableWallet> wallets =
+                Table.defineLendable(Tables.WALLETS.getId(), "wallets", Tables.FAN, UndecodableWallet.class);
+        try (ChangeFeed feed = client.openChangeFeed(List.of(wallets), ChangeFeedOptions.DEFAULT)) {
+            depositFunds(1);
+
+            Error error = assertThrows(NoClassDefFoundError.class, () -> feed.readPage(TestCluster.TIMEOUT));
+
+            assertEquals(
+                    error,
+                    assertThrows(IllegalStateException.class, () -> feed.readPage(Duration.ZERO))
+                            .getCause());
+        }
+    }
+
+    @Test
     void closingTheClientEndsAWaitingRead() throws IOException {
         startCluster(1, Transport.LOOPBACK, Map.of(), null);
         ChangeFeed feed = client.openChangeFeed(List.of(Tables.WALLETS), ChangeFeedOptions.DEFAULT);
@@ -228,6 +264,24 @@ final class ChangeFeedTest {
         assertTrue(requestChanges("'tables':['counters'],'snapshot':true,'exitWhenIdle':true")
                 .body()
                 .anyMatch(line -> line.contains("{\"id\":1,\"count\":1,\"color\":\"RED\",\"limit\":0}")));
+    }
+
+    @Test
+    void writesTheFieldsThatARollbackHasWithdrawn() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
+        incrementCounter(1);
+        Path jar = CounterJar.BASE.appendField("long", "limit", "7L").buildJar(directory);
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), jar.toString());
+        incrementCounter(2);
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), "--rollback");
+
+        String body = requestChanges("'tables':['counters'],'snapshot':true,'exitWhenIdle':true")
+                .body()
+                .collect(Collectors.joining("\n"));
+
+        assertTrue(body.contains("{\"id\":1,\"count\":1,\"color\":\"RED\"}"), body);
+        assertTrue(body.contains("{\"id\":2,\"count\":1,\"color\":\"RED\",\"limit\":7}"), body);
+        assertTrue(body.endsWith("\"isLast\":true}"), body);
     }
 
     private String getClusterFilePath() {
