@@ -28,6 +28,7 @@ public final class Uplink {
     private long nextEarlyReportMs;
     private long nextUpdateRequestMs;
     private int updateRequestCount;
+    private boolean hasRequestedSinceLastPoll;
 
     public Uplink(int nodeId, long incarnation, PollingSubtree subtree, PeerNetwork network, ControlOptions options) {
         this.nodeId = nodeId;
@@ -41,6 +42,7 @@ public final class Uplink {
     public void handlePoll(int senderNodeId, Poll poll, Summary localSummary, long nowMs) {
         parentNodeId = senderNodeId;
         lastPoll = poll;
+        hasRequestedSinceLastPoll = false;
         nextUpdateRequestMs = nowMs + options.getChildTimeoutMs();
         sendReport(poll, localSummary, nowMs);
     }
@@ -80,8 +82,9 @@ public final class Uplink {
     }
 
     /**
-     * Lets a node that lost its cached state recover it while the directory is down. It also asks the nodes that share a
-     * shard with it, since its replica cannot lead without the deploys and pauses that they have logged.
+     * Lets a node that lost its cached state recover it while the directory is down. If no parent has appeared since
+     * the last request, it also asks the nodes that share a shard with it,
+     * since its replica cannot lead without the deploys and pauses that they have logged.
      */
     private void requestUpdate(ClusterState state) {
         List<Integer> neighborIds = IntStream.rangeClosed(1, state.getNodes().size())
@@ -96,12 +99,14 @@ public final class Uplink {
                 .filter(peerId -> peerId != nodeId && !neighborIds.contains(peerId))
                 .distinct()
                 .toList();
-        for (List<Integer> candidateIds : List.of(neighborIds, shardPeerIds)) {
+        for (List<Integer> candidateIds :
+                hasRequestedSinceLastPoll ? List.of(neighborIds, shardPeerIds) : List.of(neighborIds)) {
             if (!candidateIds.isEmpty()) {
                 int candidateId = candidateIds.get(updateRequestCount % candidateIds.size());
                 network.sendFrame(candidateId, new UpdateRequest(state.getVersion()).encodeFrame());
             }
         }
         updateRequestCount++;
+        hasRequestedSinceLastPoll = true;
     }
 }
