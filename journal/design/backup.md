@@ -103,7 +103,7 @@ and was not kept. These are alternating audited runs of 24 s, each after an `ons
 ## Limits
 - One process receives all shards, so its machine's network or disk bounds a backup. There are no incremental backups.
 - A scan is paced by the cluster's write rate of the last second. A crowd that only reads does not slow it.
-- An export keeps in memory the table's rows that changed during the backup.
+- An export and a restore keep in memory the keys and small rows that changed during the backup.
 
 ## A restore that waited for ever
 

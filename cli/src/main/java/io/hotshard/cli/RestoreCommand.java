@@ -67,7 +67,7 @@ final class RestoreCommand extends ClusterCommand {
             Set<String> pausedNames = PauseAttachment.readFunctionNames(backup);
             if (!pausedNames.isEmpty()) {
                 restorer.requireUnfinishedRestore();
-                for (String name : pausedNames) new FunctionPauser(cluster).pauseFunction(name);
+                new FunctionPauser(cluster).pauseFunctions(pausedNames);
                 getErrorOutput()
                         .println("Paused the functions " + pausedNames
                                 + ", as in the backup; see 'hotshard function resume'");

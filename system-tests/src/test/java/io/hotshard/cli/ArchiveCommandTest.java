@@ -205,15 +205,17 @@ final class ArchiveCommandTest {
         Child export = processes.startCommand("export orders --backup " + backup);
         try (TestCluster target = startCluster("target", 1, null)) {
             String restore = "restore --directory " + backup + selectCluster("target") + " --slice ";
-            Child second = processes.startCommand(restore + "1/2");
-            Child first = processes.startCommand(restore + "0/2");
+            Child second = processes.startCommand(restore + "1/3");
+            Child first = processes.startCommand(restore + "0/3");
             waitUntil(
                     "slice 0 loads",
                     () -> first.readErrors().contains("Loading")
                             || !first.process().isAlive());
             first.killProcess();
-            processes.startCommand(restore + "0/2").awaitExit(0);
+            processes.startCommand(restore + "0/3").awaitExit(0);
             second.awaitExit(0);
+            // A finished restore would refuse the repetition of slice 0, so the last slice runs after it.
+            processes.startCommand(restore + "2/3").awaitExit(0);
             assertEquals(expectedBalances, target.readBalances());
         }
         export.awaitExit(0);

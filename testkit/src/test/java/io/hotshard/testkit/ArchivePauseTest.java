@@ -62,6 +62,19 @@ final class ArchivePauseTest {
         }
     }
 
+    @Test
+    void recordsLoggedPauseBeforeTheNextReading() throws IOException {
+        try (ArchiveWorker worker = startWorker()) {
+            archiveForSeconds(worker);
+            storePausedNames(PAUSED_NAMES);
+            test.cluster.runFor(1_000);
+            worker.archiveLog();
+            worker.archiveLog();
+
+            assertEquals(PAUSED_NAMES, readPausedNames(null));
+        }
+    }
+
     /** Returns a time just after the change. */
     private long storePausedNames(Set<String> names) {
         SettingRecord setting = test.getState().findSetting(PausedFunctions.SETTING_NAME);

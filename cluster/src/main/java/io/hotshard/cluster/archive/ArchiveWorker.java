@@ -11,7 +11,9 @@ import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.IsolationList;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.PausedFunctions;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RateLimitedLog;
@@ -83,6 +85,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private boolean isPruningDue;
     private volatile StoredLog stored;
     private volatile long archivedTimeMs;
+    private volatile long pauseRevision;
     private volatile boolean hasUnlistedShards;
     private volatile @Nullable ShardCountProof shardCountProof;
 
@@ -131,6 +134,7 @@ public final class ArchiveWorker implements AutoCloseable {
         boolean isBehind = fetchEntries();
         bases.listRequests().forEach(this::acceptBase);
         applications.archiveApplication(listAllTails(), sequence);
+        recordLoggedPauses();
         writeObject();
         return isBehind;
     }
@@ -217,11 +221,26 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     /** The state of logClient must have been read after the shards' time earliestMs. */
-    private void recordPauses(long earliestMs) {
+    private synchronized void recordPauses(long earliestMs) {
+        ClusterState state = logClient.getState();
         pauses.recordReading(
-                PausedFunctions.readNames(logClient.getState()),
+                PausedFunctions.readNames(state),
                 earliestMs,
                 resources.wallTimeMs().getAsLong());
+        SettingRecord setting = state.findSetting(PausedFunctions.SETTING_NAME);
+        pauseRevision = setting == null ? 0 : setting.version();
+    }
+
+    /** Gives a pause to the same object as the entries that follow it. A failure must not delay those. */
+    private void recordLoggedPauses() {
+        if (tailsByShardId.values().stream().anyMatch(tail -> tail.readPauseRevision() > pauseRevision)) {
+            try {
+                logClient.refreshState();
+                recordPauses(archivedTimeMs);
+            } catch (IOException e) {
+                LOGGER.warn("The paused functions are unknown: {}", e.getMessage());
+            }
+        }
     }
 
     private long computeArchivedTimeMs() {

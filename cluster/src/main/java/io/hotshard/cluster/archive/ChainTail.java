@@ -1,5 +1,6 @@
 package io.hotshard.cluster.archive;
 
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cluster.archive.LogObject.ShardPart;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
@@ -10,6 +11,7 @@ import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.engine.batch.BatchCounters;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.engine.batch.RowStoreSink;
 import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.engine.history.StoredHistory;
@@ -116,6 +118,10 @@ final class ChainTail implements AutoCloseable {
 
     long getCatalogVersion() {
         return counters.catalogVersion();
+    }
+
+    long readPauseRevision() {
+        return CatalogFloor.readFloor(systemRows, new ByteWriter()).pauseRevision();
     }
 
     /** Returns why no further entry can follow, or null. */

@@ -24,14 +24,20 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
     /** Throws IOException, and leaves the pause in place, if a shard can still execute the function. */
     public List<Integer> pauseFunction(String name) throws IOException {
         requireFunction(name);
+        return pauseFunctions(Set.of(name));
+    }
+
+    /** Like {@link #pauseFunction}, but also accepts the functions that a deploy has removed. */
+    public List<Integer> pauseFunctions(Set<String> addedNames) throws IOException {
         AdminClient admin = new AdminClient(cluster);
-        List<Integer> pendingNodeIds = updateNames(admin, names -> names.add(name));
+        List<Integer> pendingNodeIds = updateNames(admin, names -> names.addAll(addedNames));
         List<Integer> shardIds = ShardConfirmation.createForPause(admin, fetchRevision(admin), pendingNodeIds)
                 .waitForShards(shardTimeout);
         if (!shardIds.isEmpty()) {
             throw new IOException(
                     "shards " + shardIds + " have not confirmed the pause, and can still execute function "
-                            + name + ". The other shards refuse it, and these do when their nodes reach the directory;"
+                            + String.join(", ", addedNames)
+                            + ". The other shards refuse it, and these do when their nodes reach the directory;"
                             + " see 'hotshard status'");
         }
         return pendingNodeIds;
