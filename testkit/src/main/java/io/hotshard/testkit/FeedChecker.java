@@ -4,10 +4,12 @@ import io.hotshard.api.ChangeType;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.engine.key.RowKey;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.testkit.SimulatedConsumer.RowChange;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Reads the change feed during a simulation. One consumer follows it from the empty cluster on. Others read slices, start
  * later with a snapshot, and stall and restart. All must agree with each other, and in the end with the shards' rows.
+ * Further ones each read one snapshot and exit. The workload checks the states of all against its history.
  */
 final class FeedChecker {
     private static final int TIMEOUT_MS = 120_000;
@@ -30,6 +33,7 @@ final class FeedChecker {
     private final boolean allowsLostHistory;
     private final SimulatedConsumer reference;
     private final List<SimulatedConsumer> sliceConsumers;
+    private final List<FeedState> exitStates = new ArrayList<>();
     private boolean isStopped;
 
     /** Returns once the first consumer has started. The cluster must be healthy, and have no request in progress. */
@@ -49,6 +53,7 @@ final class FeedChecker {
             scheduleRead(consumer);
             scheduleRestart(consumer, random.nextInt(5000));
         }
+        scheduleSnapshot(random.split());
     }
 
     /** The cluster must be healthy and idle, and its rows must no longer change. */
@@ -63,6 +68,14 @@ final class FeedChecker {
                 }
             });
         }
+    }
+
+    /** Returns each partition's state after each commit that a consumer has stored. It follows {@link #checkFeeds}. */
+    List<FeedState> listStates() {
+        List<FeedState> states = new ArrayList<>(exitStates);
+        states.addAll(reference.listStates(0));
+        sliceConsumers.forEach(consumer -> states.addAll(consumer.listStates(0)));
+        return states;
     }
 
     /** Returns the application's rows on the leaders. */
@@ -91,6 +104,26 @@ final class FeedChecker {
                 scheduleRead(consumer);
             }
         });
+    }
+
+    private void scheduleSnapshot(SplittableRandom snapshotRandom) {
+        events.schedule(snapshotRandom.nextInt(4000) * EventQueue.MS, () -> {
+            SimulatedConsumer consumer = new SimulatedConsumer(cluster, snapshotRandom, null, true);
+            consumer.restartProcess(true, true, 256 << snapshotRandom.nextInt(9));
+            continueSnapshot(consumer, events.getMonotonicNs(), snapshotRandom);
+        });
+    }
+
+    private void continueSnapshot(SimulatedConsumer consumer, long startNs, SplittableRandom snapshotRandom) {
+        if (isStopped) {
+            consumer.stopProcess();
+        } else if (consumer.storePage() && consumer.hasEnded()) {
+            consumer.stopProcess();
+            exitStates.addAll(consumer.listStates(startNs));
+            scheduleSnapshot(snapshotRandom);
+        } else {
+            events.schedule(10 * EventQueue.MS, () -> continueSnapshot(consumer, startNs, snapshotRandom));
+        }
     }
 
     private void scheduleRestart(SimulatedConsumer consumer, long delayMs) {
@@ -146,7 +179,7 @@ final class FeedChecker {
     }
 
     /** Checks that changes has the last of allChanges, and that each of its snapshot rows is current at its position. */
-    private static void checkSuffix(List<RowChange> allChanges, List<RowChange> changes) {
+    private void checkSuffix(List<RowChange> allChanges, List<RowChange> changes) {
         int endIndex = allChanges.size();
         for (RowChange change : changes.reversed()) {
             boolean isSnapshot = change.type() == ChangeType.SNAPSHOT;
@@ -155,10 +188,20 @@ final class FeedChecker {
                     .findFirst()
                     .orElse(null);
             if (expected == null
-                    || !(isSnapshot ? Objects.equals(change.value(), expected.value()) : change.equals(expected))) {
+                    || !(isSnapshot
+                            ? Objects.equals(change.value(), expected.value())
+                            : isSameChange(change, expected))) {
                 throw new AssertionError("one consumer has " + change + " where another has " + expected);
             }
             endIndex -= isSnapshot ? 0 : 1;
         }
+    }
+
+    /** A change that waits for a loan gets a later commit ID only for a consumer that reads it after version 3 has become active. */
+    private boolean isSameChange(RowChange change, RowChange expected) {
+        boolean wasUpgraded = cluster.getInitialClusterVersion() < ClusterVersions.V3
+                && cluster.getNodes().stream().anyMatch(node -> node.getClusterVersion() >= ClusterVersions.V3);
+        long commitId = wasUpgraded ? change.commitId() : expected.commitId();
+        return change.equals(new RowChange(expected.type(), expected.key(), expected.value(), commitId));
     }
 }
