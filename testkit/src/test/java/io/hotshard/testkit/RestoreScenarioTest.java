@@ -141,7 +141,8 @@ final class RestoreScenarioTest {
     @ParameterizedTest(name = "movesRangeFirst={0}")
     @ValueSource(booleans = {false, true})
     void keepsResultsAfterTheRetentionOfTheEmptyClusterWasRaised(boolean movesRangeFirst) throws IOException {
-        try (Scenario later = Scenario.startWithWallOffset(RETENTION_MS, 10 * RETENTION_MS)) {
+        try (Scenario later = Scenario.startWithRetention(RETENTION_MS)) {
+            later.cluster.runFor(10 * RETENTION_MS);
             if (movesRangeFirst) {
                 ShardRange range =
                         later.getLeader(HOME).findStatus().ranges().owned().getFirst();
