@@ -1,9 +1,13 @@
 package io.hotshard.archive;
 
+import io.hotshard.cluster.archive.Archive;
+import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -18,6 +22,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 record S3ObjectStore(S3Client client, Location location, String bucket, String prefix) implements ObjectStore {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /** Each attempt includes the SDK's retries. */
+    private static final int MAX_READ_ATTEMPT_COUNT = 2;
 
     @Override
     public Location getLocation() {
@@ -40,8 +47,38 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
         }
     }
 
+    /** A server that detects corruption aborts the response or fails the request, as it also does during an outage. */
     @Override
     public byte @Nullable [] readObject(String name, int offset, int maxLength) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return readRange(name, offset, maxLength);
+            } catch (IOException e) {
+                if (isTimeoutOrInterrupt(e) || !canReadDescriptor()) {
+                    throw e;
+                }
+                if (attemptCount == MAX_READ_ATTEMPT_COUNT) {
+                    throw new DamagedObjectException(name, "is unreadable: " + e.getMessage());
+                }
+            }
+        }
+    }
+
+    private boolean canReadDescriptor() {
+        try {
+            return readRange(Archive.DESCRIPTOR_NAME, 0, 1) != null;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static boolean isTimeoutOrInterrupt(Throwable failure) {
+        return Thread.currentThread().isInterrupted()
+                || Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(InterruptedIOException.class::isInstance);
+    }
+
+    private byte @Nullable [] readRange(String name, int offset, int maxLength) throws IOException {
         String range = "bytes=" + offset + "-" + ((long) offset + maxLength - 1);
         try {
             return client.getObjectAsBytes(

@@ -15,7 +15,9 @@ import org.slf4j.LoggerFactory;
 /** The continuous backup of one cluster. Methods block. Thread-safe. */
 public final class Archive {
     private static final Logger LOGGER = LoggerFactory.getLogger(Archive.class);
-    private static final String DESCRIPTOR_NAME = "archive";
+
+    /** The object that every archive has. */
+    public static final String DESCRIPTOR_NAME = "archive";
 
     private static final int MAX_DESCRIPTOR_BYTES = 4096;
     private static final String PROBE_NAME = "conditional-write-probe";

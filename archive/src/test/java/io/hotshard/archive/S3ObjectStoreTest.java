@@ -1,0 +1,111 @@
+package io.hotshard.archive;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertThrowsExactly;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.hotshard.cluster.archive.DamagedObjectException;
+import io.hotshard.cluster.archive.ObjectStore;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** A server on the loopback interface fails some reads. */
+final class S3ObjectStoreTest {
+    private static final String OBJECT_NAME = "slice-0/log/1";
+    private static final byte[] CONTENT = {1, 2, 3};
+
+    private HttpServer server;
+    private S3ObjectStore store;
+    private volatile Predicate<String> isFailingPath = _ -> false;
+
+    /** With HTTP_OK, the response ends before its declared length. */
+    private volatile int failureStatusCode = HttpURLConnection.HTTP_INTERNAL_ERROR;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
+        server.start();
+        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+        S3Client client = S3Client.builder()
+                .region(Region.US_EAST_1)
+                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create("key", "secret")))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(settings -> settings.defaultProfileFile(
+                                ProfileFile.aggregator().build())
+                        .retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .endpointOverride(URI.create(endpoint))
+                .forcePathStyle(true)
+                .build();
+        store = new S3ObjectStore(client, new ObjectStore.Location("s3://backups", endpoint), "backups", "");
+    }
+
+    @AfterEach
+    void stopServer() {
+        store.client().close();
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            ints = {HttpURLConnection.HTTP_OK, HttpURLConnection.HTTP_INTERNAL_ERROR, HttpURLConnection.HTTP_UNAVAILABLE
+            })
+    void reportsDamageIfOnlyOneObjectIsUnreadable(int statusCode) {
+        failureStatusCode = statusCode;
+        isFailingPath = path -> path.endsWith(OBJECT_NAME);
+
+        assertThrows(DamagedObjectException.class, this::readContent);
+    }
+
+    @Test
+    void reportsNoDamageIfEveryObjectIsUnreadable() {
+        isFailingPath = _ -> true;
+
+        assertThrowsExactly(IOException.class, this::readContent);
+    }
+
+    @Test
+    void repeatsAReadAfterATransientFailure() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        isFailingPath = _ -> requestCount.getAndIncrement() == 0;
+
+        assertArrayEquals(CONTENT, readContent());
+    }
+
+    private byte[] readContent() throws IOException {
+        return store.readObject(OBJECT_NAME, 0, Integer.MAX_VALUE);
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            boolean fails = isFailingPath.test(exchange.getRequestURI().getPath());
+            exchange.getResponseHeaders().set("Connection", "close");
+            if (fails && failureStatusCode != HttpURLConnection.HTTP_OK) {
+                exchange.sendResponseHeaders(failureStatusCode, -1);
+                return;
+            }
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, CONTENT.length + (fails ? 1 : 0));
+            exchange.getResponseBody().write(CONTENT);
+            exchange.getResponseBody().flush();
+        }
+    }
+}
