@@ -44,6 +44,11 @@ final class SimulatedBackupEnvironment implements BackupEnvironment {
     }
 
     @Override
+    public ClusterState fetchConfirmedState() {
+        return cluster.getLatestState();
+    }
+
+    @Override
     public List<NodeMemory> fetchNodeMemories() {
         return cluster.getNodes().stream()
                 .filter(SimulatedNode::isRunning)

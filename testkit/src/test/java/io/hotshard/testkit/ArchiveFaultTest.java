@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.MethodWrapper.wrapMethod;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -27,8 +28,6 @@ import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.Counter;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +35,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,11 +51,6 @@ final class ArchiveFaultTest {
     @FunctionalInterface
     private interface LogFault {
         BackupMessage replaceReply(int nodeId, ReadArchive request, BackupMessage reply) throws IOException;
-    }
-
-    @FunctionalInterface
-    private interface MethodWrapper {
-        Object wrapCall(Object[] arguments, Callable<Object> call) throws Exception;
     }
 
     @AutoClose
@@ -305,18 +298,6 @@ final class ArchiveFaultTest {
             runWorkerSteps();
             runWorkerSteps();
         }
-    }
-
-    private static <T> T wrapMethod(Class<T> type, T target, String methodName, MethodWrapper wrapper) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    Callable<Object> call = () -> method.invoke(target, arguments);
-                    try {
-                        return method.getName().equals(methodName) ? wrapper.wrapCall(arguments, call) : call.call();
-                    } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                    }
-                }));
     }
 
     private void incrementCounters() {

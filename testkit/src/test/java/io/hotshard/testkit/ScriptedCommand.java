@@ -54,6 +54,11 @@ record ScriptedCommand(BackupEnvironment environment, Interceptor interceptor) i
     }
 
     @Override
+    public ClusterState fetchConfirmedState() throws IOException {
+        return environment.fetchConfirmedState();
+    }
+
+    @Override
     public List<NodeMemory> fetchNodeMemories() throws IOException {
         return environment.fetchNodeMemories();
     }

@@ -13,7 +13,9 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.loan.LoanMessage.Return;
@@ -46,6 +48,13 @@ final class SpareShardRemovalTest {
     @AutoClose
     private final ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
 
+    private SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
+
+    /** Unless it is null, a worker gets it from every poll. */
+    private ClusterState outdatedState;
+
+    private int unreachableShardId = -1;
+
     @ParameterizedTest(name = "stoppedNodeCount={0}")
     @ValueSource(ints = {2, 3})
     void removesStoppedNodesOfSpareShard(int stoppedNodeCount) {
@@ -62,11 +71,7 @@ final class SpareShardRemovalTest {
     @Test
     void archivesEveryTimeWhileTheNodesOfASpareShardAreStopped() throws IOException {
         int shardId = isolateOnReservedNodes();
-        SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
-        try (ArchiveWorker worker = archive.startWorker(
-                new ScriptedCommand(test.cluster, ScriptedCommand.Interceptor.NONE),
-                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
-                () -> new ApplicationSource.ApplicationFiles(0, Map.of()))) {
+        try (ArchiveWorker worker = startWorker()) {
             runWorkerRounds(worker, 4);
             endIsolation(shardId);
             runWorkerRounds(worker, 4);
@@ -81,6 +86,33 @@ final class SpareShardRemovalTest {
             requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
             assertEquals(1, archive.readStatus().restorableIntervals().size());
             assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
+        }
+    }
+
+    @Test
+    void archivesNoTimeWithoutTheWritesOfAShardThatAnOutdatedDirectoryLacks() throws IOException {
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            outdatedState = test.getState();
+            isolateOnReservedNodes();
+
+            assertArchivesWriteOnlyWithCurrentState(worker);
+        }
+    }
+
+    @Test
+    void archivesNoTimeWithoutTheWritesOfAShardThatAnOutdatedDirectoryShowsAsSpare() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            endIsolation(shardId);
+            runWorkerRounds(worker, 6);
+            outdatedState = test.getState();
+            unreachableShardId = shardId;
+            runWorkerRounds(worker, 4);
+            requireState(isolatePartition() == shardId, "the spare shard was not used again");
+
+            assertArchivesWriteOnlyWithCurrentState(worker);
         }
     }
 
@@ -182,6 +214,57 @@ final class SpareShardRemovalTest {
         ShardRecord shard = test.getState().getShard(shardId);
         requireState(shard.getDataNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
         return shardId;
+    }
+
+    private ArchiveWorker startWorker() throws IOException {
+        BackupEnvironment environment = MethodWrapper.wrapMethod(
+                BackupEnvironment.class,
+                new ScriptedCommand(test.cluster, (_, shardId, _) -> {
+                    if (shardId == unreachableShardId) {
+                        throw new IOException("the connection was refused");
+                    }
+                }),
+                "fetchState",
+                (_, call) -> outdatedState != null ? outdatedState : call.call());
+        return archive.startWorker(
+                environment,
+                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
+                () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
+    }
+
+    private void assertArchivesWriteOnlyWithCurrentState(ArchiveWorker worker) throws IOException {
+        long writtenMs = incrementCounter();
+        runWorkerRounds(worker, 8);
+        assertFalse(isListed(writtenMs));
+
+        outdatedState = null;
+        unreachableShardId = -1;
+        runWorkerRounds(worker, 6);
+        assertEquals(1, archive.readStatus().restorableIntervals().size());
+        assertRestoresCounter(writtenMs);
+    }
+
+    /** Returns a time after the acknowledgment. */
+    private long incrementCounter() {
+        test.cluster
+                .getRequests()
+                .executeRequest(
+                        INCREMENT,
+                        new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), ""));
+        test.events.runFor(500);
+        return test.events.getWallTimeMs();
+    }
+
+    private void assertRestoresCounter(long timeMs) throws IOException {
+        assertEquals(
+                1,
+                archive.takeCut(timeMs, 0)
+                        .exportTable(CounterApplication.COUNTERS)
+                        .size());
+    }
+
+    private boolean isListed(long timeMs) throws IOException {
+        return archive.readStatus().restorableIntervals().stream().anyMatch(interval -> interval.containsTime(timeMs));
     }
 
     private void runWorkerRounds(ArchiveWorker worker, int roundCount) throws IOException {

@@ -58,7 +58,7 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
-    /** The worker fetched state at fetchedNs, after a leader had reached timeMs. */
+    /** The directory's leader gave state at fetchedNs, after a shard had reached timeMs. Another node's state proves nothing. */
     private record DatedState(ClusterState state, long timeMs, long fetchedNs) {}
 
     private final Archive archive;
@@ -147,17 +147,11 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Learns of new shards and moved replicas. */
     public void refreshDirectory() throws IOException {
-        Long barrierTimeMs = needsDatedState ? findBarrierTimeMs() : null;
+        datedState = needsDatedState ? fetchDatedState() : null;
         long earliestMs = archivedTimeMs;
         logClient.refreshState();
         recordPauses(earliestMs);
         baseClient.setState(logClient.getState());
-        datedState = barrierTimeMs == null
-                ? null
-                : new DatedState(
-                        logClient.getState(),
-                        barrierTimeMs,
-                        resources.logEnvironment().getMonotonicNs());
     }
 
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
@@ -319,8 +313,8 @@ public final class ArchiveWorker implements AutoCloseable {
         }
     }
 
-    /** Returns null if the owner of the first range has no leader. */
-    private @Nullable Long findBarrierTimeMs() {
+    /** Returns null if the directory or the owner of the first range has no leader. */
+    private @Nullable DatedState fetchDatedState() {
         try {
             int shardId = logClient
                     .getDirectory()
@@ -328,9 +322,10 @@ public final class ArchiveWorker implements AutoCloseable {
                     .getRanges()
                     .getFirst()
                     .shardId();
-            return logClient
-                    .askReplicasInTurn(shardId, new GetBarrier(), Barrier.class)
-                    .timeMs();
+            Barrier barrier = logClient.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
+            ClusterState state = resources.logEnvironment().fetchConfirmedState();
+            return new DatedState(
+                    state, barrier.timeMs(), resources.logEnvironment().getMonotonicNs());
         } catch (IOException _) {
             return null;
         }

@@ -12,8 +12,11 @@ public interface BackupEnvironment extends TaskRunner {
     /** A node's limit for all rows, and its replicas, each of which has a share of that. */
     record NodeMemory(int nodeId, long rowMemoryBytes, List<ShardStatus> replicas) {}
 
-    /** Returns a recent state. */
+    /** Returns some node's state, which is outdated if that node is cut off. */
     ClusterState fetchState() throws IOException;
+
+    /** Returns the state of the directory's leader. Throws unless a majority confirms that leader during the call. */
+    ClusterState fetchConfirmedState() throws IOException;
 
     /** Omits the nodes that do not report their row memory. */
     List<NodeMemory> fetchNodeMemories() throws IOException;

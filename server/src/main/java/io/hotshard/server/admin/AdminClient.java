@@ -110,6 +110,11 @@ public final class AdminClient {
         return surveyor.surveyResponsiveNodes().state();
     }
 
+    /** Asks the directory's members according to known. Throws unless their majority confirms a leader, which gives the state. */
+    public ClusterState fetchConfirmedState(ClusterState known) throws IOException {
+        return surveyor.fetchConfirmedState(known);
+    }
+
     /** Returns a cheaper replacement of {@link #getClusterState} for a long-running process. Its states can be seconds old. */
     public StatePoller createStatePoller() {
         return surveyor.createStatePoller();

@@ -67,6 +67,18 @@ final class ShardAssessment {
         return Optional.ofNullable(leader);
     }
 
+    /** Returns the leader if it serves, and no later term can have had a leader before the reports. */
+    Optional<ShardStatus> findConfirmedLeader() {
+        return findLeader()
+                .filter(status -> status.serving()
+                        && isMajority(reportsByNodeId.keySet().stream()
+                                .filter(nodeId -> findReplicaReport(nodeId)
+                                        .filter(report -> report.replica().term()
+                                                == status.replica().term())
+                                        .isPresent())
+                                .toList()));
+    }
+
     /** Returns whether the shard keeps a quorum while nodeIds restart and are unverified. */
     boolean survivesRestart(List<Integer> nodeIds) {
         return hasConnectedMajority(

@@ -11,6 +11,7 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.Frames;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
@@ -20,6 +21,7 @@ import java.net.SocketTimeoutException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -120,12 +122,7 @@ final class Surveyor {
 
     /** Does not wait again for a node that has just timed out, unless no other node answers. */
     Survey surveyResponsiveNodes() throws IOException {
-        Map<Integer, String> errors = new ConcurrentHashMap<>();
-        timeoutTimesNsByNodeId.forEach((nodeId, timeNs) -> {
-            if (System.nanoTime() - timeNs < UNRESPONSIVE_SKIP_NS) {
-                errors.put(nodeId, "timed out recently");
-            }
-        });
+        Map<Integer, String> errors = collectRecentTimeouts();
         if (errors.isEmpty()) {
             return surveyNodes();
         }
@@ -134,6 +131,36 @@ final class Surveyor {
         } catch (IOException | HotshardException e) {
             return surveyNodes();
         }
+    }
+
+    /** See {@link AdminClient#fetchConfirmedState}. The controller applies each change on its own node first. */
+    ClusterState fetchConfirmedState(ClusterState known) throws IOException {
+        ShardRecord directory = known.getShard(DirectoryShard.SHARD_ID);
+        Map<Integer, NodeStatus> reports = new ConcurrentHashMap<>();
+        for (Map<Integer, String> errors : List.of(collectRecentTimeouts(), new ConcurrentHashMap<Integer, String>())) {
+            collectReports(directory.replicas().listMemberNodeIds(), reports, errors);
+            Optional<ShardStatus> leader = new ShardAssessment(directory, reports).findConfirmedLeader();
+            if (leader.isPresent()) {
+                ClusterState state = fetchState(leader.get().nodeId());
+                // A new leader's controller may not have read the directory yet.
+                if (state.getVersion() >= known.getVersion()
+                        && reports.values().stream()
+                                .allMatch(report -> report.directoryVersion() <= state.getVersion())) {
+                    return state;
+                }
+            }
+        }
+        throw new IOException("no majority of the directory's members confirms a leader with the newest state");
+    }
+
+    private Map<Integer, String> collectRecentTimeouts() {
+        Map<Integer, String> errors = new ConcurrentHashMap<>();
+        timeoutTimesNsByNodeId.forEach((nodeId, timeNs) -> {
+            if (System.nanoTime() - timeNs < UNRESPONSIVE_SKIP_NS) {
+                errors.put(nodeId, "timed out recently");
+            }
+        });
+        return errors;
     }
 
     NodeStatus getNodeStatus(int nodeId) throws IOException {
@@ -207,7 +234,7 @@ final class Surveyor {
     private Survey surveyNodes(Map<Integer, String> errors) throws IOException {
         Map<Integer, NodeStatus> reports = new ConcurrentHashMap<>();
         addUnseenNodes(cluster.nodeSource().listNodes());
-        collectReports(reports, errors);
+        collectReports(nodesById.keySet(), reports, errors);
         if (reports.isEmpty() && !refusingNodeIds.isEmpty()) {
             throw new HotshardException(
                     ErrorCode.PERMISSION_DENIED,
@@ -220,7 +247,7 @@ final class Surveyor {
             ClusterState state = fetchNewestState(reports, errors);
             adoptNodes(state);
             int reportCount = reports.size();
-            collectReports(reports, errors);
+            collectReports(nodesById.keySet(), reports, errors);
             // The known nodes can all be removed or cut off, and then have an outdated state.
             if (reports.size() == reportCount
                     || reports.values().stream().allMatch(report -> report.directoryVersion() <= state.getVersion())) {
@@ -241,11 +268,12 @@ final class Surveyor {
         }
     }
 
-    /** Asks the nodes that have neither a report nor an error yet. */
-    private void collectReports(Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
+    /** Asks those of nodeIds that have neither a report nor an error yet. */
+    private void collectReports(
+            Iterable<Integer> nodeIds, Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
         try (ExecutorService executor = Executors.newFixedThreadPool(
                 MAX_CONCURRENT_REQUESTS, Thread.ofVirtual().factory())) {
-            for (int nodeId : nodesById.keySet()) {
+            for (int nodeId : nodeIds) {
                 if (!reports.containsKey(nodeId) && !errors.containsKey(nodeId)) {
                     executor.execute(() -> collectReport(nodeId, reports, errors));
                 }

@@ -47,6 +47,11 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
     }
 
     @Override
+    public ClusterState fetchConfirmedState() throws IOException {
+        return admin.fetchConfirmedState(fetchState());
+    }
+
+    @Override
     public List<NodeMemory> fetchNodeMemories() {
         return admin.surveyCluster().reportsByNodeId().values().stream()
                 .filter(report -> report.rowMemoryBytes() != null)
