@@ -6,6 +6,7 @@ import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ShardReplica;
@@ -14,6 +15,7 @@ import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
@@ -54,6 +56,9 @@ final class SpareShardRemovalTest {
     private ClusterState outdatedState;
 
     private int unreachableShardId = -1;
+
+    /** The metric's value in a worker's last request to shard 0. */
+    private long reportedTimeMs;
 
     @ParameterizedTest(name = "stoppedNodeCount={0}")
     @ValueSource(ints = {2, 3})
@@ -113,6 +118,24 @@ final class SpareShardRemovalTest {
             requireState(isolatePartition() == shardId, "the spare shard was not used again");
 
             assertArchivesWriteOnlyWithCurrentState(worker);
+        }
+    }
+
+    @Test
+    void reportsNoTimeAfterTheFirstUseOfAShardThatItHasNeverRead() throws IOException {
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            unreachableShardId = test.getState().getDataShards().size();
+            isolateOnReservedNodes();
+            long writtenMs = incrementCounter();
+
+            runWorkerRounds(worker, 8);
+            assertTrue(reportedTimeMs < writtenMs, "reportedTimeMs=" + reportedTimeMs);
+
+            unreachableShardId = -1;
+            runWorkerRounds(worker, 4);
+            assertTrue(reportedTimeMs > writtenMs, "reportedTimeMs=" + reportedTimeMs);
         }
     }
 
@@ -219,7 +242,10 @@ final class SpareShardRemovalTest {
     private ArchiveWorker startWorker() throws IOException {
         BackupEnvironment environment = MethodWrapper.wrapMethod(
                 BackupEnvironment.class,
-                new ScriptedCommand(test.cluster, (_, shardId, _) -> {
+                new ScriptedCommand(test.cluster, (_, shardId, request) -> {
+                    if (shardId == 0 && request instanceof ReadArchive read) {
+                        reportedTimeMs = read.archivedTimeMs();
+                    }
                     if (shardId == unreachableShardId) {
                         throw new IOException("the connection was refused");
                     }
@@ -271,6 +297,7 @@ final class SpareShardRemovalTest {
         for (int count = 0; count < roundCount; count++) {
             test.events.runFor(500);
             worker.refreshDirectory();
+            worker.verifyObjects();
             worker.copyBases();
             worker.archiveLog();
         }

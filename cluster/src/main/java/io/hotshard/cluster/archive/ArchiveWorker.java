@@ -252,6 +252,14 @@ public final class ArchiveWorker implements AutoCloseable {
                 .toList();
     }
 
+    /** Omits the shards of other slices. */
+    private List<Integer> listNeededShardIds() {
+        return catalog.listNeededShardIds().stream()
+                .filter(shardId ->
+                        shardId % options.slice().count() == options.slice().index())
+                .toList();
+    }
+
     private void planShard(int shardId) {
         ChainTail tail = tailsByShardId.get(shardId);
         if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
@@ -276,9 +284,8 @@ public final class ArchiveWorker implements AutoCloseable {
      */
     private void planLostShards() {
         int shardCount = logClient.getDirectory().getShardCount();
-        List<Integer> shardIds = catalog.listNeededShardIds().stream()
-                .filter(shardId -> shardId >= shardCount
-                        && shardId % options.slice().count() == options.slice().index())
+        List<Integer> shardIds = listNeededShardIds().stream()
+                .filter(shardId -> shardId >= shardCount)
                 .toList();
         needsDatedState = !shardIds.isEmpty()
                 || tailsByShardId.values().stream()
@@ -387,6 +394,19 @@ public final class ArchiveWorker implements AutoCloseable {
         return isRestorable ? Objects.requireNonNull(tail).getArchivedTimeMs() : 0;
     }
 
+    /** Returns the last time that the shards without a metric allow, so that the other shards' alerts report their lag. */
+    private long computeReportLimitMs() {
+        long limitMs = Long.MAX_VALUE;
+        for (int shardId : listNeededShardIds()) {
+            ChainTail tail = tailsByShardId.get(shardId);
+            if (tail == null || !tail.hasReportedTime()) {
+                long archivedMs = tail == null ? 0 : tail.getArchivedTimeMs();
+                limitMs = Math.min(limitMs, Math.max(archivedMs, catalog.getFirstUseMs(shardId)));
+            }
+        }
+        return limitMs;
+    }
+
     /** A chain's first object has no entries, so that its system rows are those of the base. */
     private boolean fetchEntries() throws IOException {
         BackupEnvironment environment = resources.logEnvironment();
@@ -399,10 +419,11 @@ public final class ArchiveWorker implements AutoCloseable {
                         tails.stream(), backfills.listDueTails(environment.getMonotonicNs()).stream())
                 .filter(tail -> !logClient.getReplicaNodeIds(tail.getShardId()).isEmpty())
                 .toList();
+        long reportLimitMs = computeReportLimitMs();
         environment.runTasks(dueTails, tail -> {
             try {
-                isBehind.compareAndSet(
-                        false, tail.fetchEntries(logClient, remainingBytes, getRestorableTimeMs(tail.getShardId())));
+                long reportedMs = Math.min(reportLimitMs, getRestorableTimeMs(tail.getShardId()));
+                isBehind.compareAndSet(false, tail.fetchEntries(logClient, remainingBytes, reportedMs));
             } catch (IOException e) {
                 // Throws if the worker is stopping.
                 environment.sleepFor(0);

@@ -82,6 +82,11 @@ final class CatalogEditor {
                 .toList();
     }
 
+    /** Returns Long.MAX_VALUE if no use is known. */
+    long getFirstUseMs(int shardId) {
+        return firstUseMsByShardId.getOrDefault((long) shardId, Long.MAX_VALUE);
+    }
+
     /** Returns whether shardId was created after the slice's first object, and has had no chain. */
     boolean isNewShard(int shardId) {
         return shardId >= initialShardCount && chains.stream().noneMatch(chain -> chain.shardId() == shardId);

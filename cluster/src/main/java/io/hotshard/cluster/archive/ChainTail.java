@@ -53,6 +53,7 @@ final class ChainTail implements AutoCloseable {
     private long index;
     private long throughMs;
     private long archivedTimeMs;
+    private boolean hasReportedTime;
     private long logBytes;
     private long retryTimeNs = Long.MIN_VALUE;
     private @Nullable Barrier pendingBarrier;
@@ -99,6 +100,11 @@ final class ChainTail implements AutoCloseable {
     /** Returns the throughMs of the last object that this worker has written, or 0. */
     long getArchivedTimeMs() {
         return archivedTimeMs;
+    }
+
+    /** Returns whether a replica has exported a time as its metric. Only then can the shard's own alert fire. */
+    boolean hasReportedTime() {
+        return hasReportedTime;
     }
 
     SpareShardProof getSpareProof() {
@@ -227,6 +233,7 @@ final class ChainTail implements AutoCloseable {
                 retryTimeNs = nowNs + RETRY_DELAY_RATIO * (nowNs - startNs);
                 throw new IOException(((Refusal) reply).reason());
             }
+            hasReportedTime |= restorableTimeMs > 0;
             long startBytes = logBytes;
             chunk.entries().forEach(this::addEntry);
             remainingBytes.addAndGet(startBytes - logBytes);
