@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus;
 import io.hotshard.cluster.archive.ArchiveStatus.Interval;
@@ -30,6 +31,7 @@ import io.hotshard.testkit.CounterApplication.Counter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -144,6 +146,35 @@ final class ArchiveFaultTest {
         assertTrue(isListed(timesMs.getLast()) && isListed(reportedTimeMs));
         assertEquals(timesMs.size(), readCount(null));
         assertArrayEquals(JAR, archive.takeCut(null, 0).backup().readAttachment("jar"));
+    }
+
+    @Test
+    void findsTheMissingLastObjectOfABaseWithoutReadingTheBase() throws IOException {
+        for (int key = 0; key < 20; key++) {
+            scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, key)).awaitResult();
+        }
+        restartWorker();
+        archiveIncrements(3);
+        String lastName = objects.keySet().stream()
+                .filter(name -> name.contains("/bases/"))
+                .max(Comparator.comparingInt(name -> Integer.parseInt(name.substring(name.lastIndexOf('-') + 1))))
+                .orElseThrow();
+        assertFalse(lastName.endsWith("-0"), lastName);
+        ObjectStore store = wrapMethod(
+                ObjectStore.class,
+                archive.store,
+                "listNames",
+                (arguments, _) -> archive.store.listNames((String) arguments[0]).stream()
+                        .filter(name -> !lastName.equals(arguments[0] + "/" + name))
+                        .toList());
+
+        // The object stays readable, so only the listing can show its absence, as in a base beyond the limit on reads.
+        ArchiveStatus status = Archive.openArchive(store)
+                .verifyObjects(false, SimulatedArchive.READER)
+                .readStatus(() -> 0);
+
+        assertEquals(List.of(lastName), status.damagedObjects());
+        assertEquals(List.of(), status.restorableIntervals());
     }
 
     @Test

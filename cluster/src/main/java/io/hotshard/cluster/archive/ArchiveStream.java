@@ -54,7 +54,7 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
 
     boolean isRetained(String name, StreamCatalog catalog) {
         if (name.startsWith(getBasesDirectory() + "/")) {
-            return listBaseDirectories(catalog).contains(getParentName(name));
+            return listBaseDirectories(catalog.chains()).contains(getParentName(name));
         }
         return parseLogName(name) >= catalog.firstSequence()
                 || catalog.applications().stream()
@@ -136,7 +136,7 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
                         sequence -> store.deleteObject(getLogName(sequence)));
             }
         }
-        Set<String> usedDirectories = listBaseDirectories(catalog);
+        Set<String> usedDirectories = listBaseDirectories(catalog.chains());
         for (String baseName : store.listNames(getBasesDirectory())) {
             String directory = getBasesDirectory() + "/" + baseName;
             Matcher startSequence = NUMBER.matcher(baseName);
@@ -185,14 +185,14 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
         return getMarkersDirectory() + "/" + name.replace('/', '+');
     }
 
-    private static Set<String> listBaseDirectories(StreamCatalog catalog) {
-        return catalog.chains().stream()
+    static Set<String> listBaseDirectories(List<StreamCatalog.Chain> chains) {
+        return chains.stream()
                 .flatMap(chain -> chain.bases().stream())
                 .flatMap(base -> Stream.ofNullable(findDirectory(base)))
                 .collect(Collectors.toSet());
     }
 
-    private static String getParentName(String name) {
+    static String getParentName(String name) {
         return name.substring(0, name.lastIndexOf('/'));
     }
 

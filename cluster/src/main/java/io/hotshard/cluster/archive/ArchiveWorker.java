@@ -196,6 +196,7 @@ public final class ArchiveWorker implements AutoCloseable {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -448,6 +449,7 @@ public final class ArchiveWorker implements AutoCloseable {
             return;
         }
         bases.endRequest(shardId);
+        catalog.recordLastBaseObjects(result.lastObjectNames());
         long nowMs = resources.wallTimeMs().getAsLong();
         if (tail == null) {
             Base base = new Base(result.files(), result.index(), result.timeMs(), nowMs, sequence, 0);

@@ -9,6 +9,7 @@ import io.hotshard.cluster.backup.SourceSelector;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -149,15 +150,19 @@ final class BaseCopier implements AutoCloseable {
                 sources.selectSource(shardId, failedNodeIdsByShardId.computeIfAbsent(shardId, _ -> Frames.NO_NODE));
         long copyId = lastCopyId.incrementAndGet();
         String directory = stream.getBaseDirectory(request.startSequence(), copyId);
-        BatchOutput.Factory outputs =
-                name -> new BaseOutput(stream.objects(), directory + "/" + name, options.baseObjectBytes());
+        List<BaseOutput> createdOutputs = new ArrayList<>();
+        BatchOutput.Factory outputs = name -> {
+            createdOutputs.add(new BaseOutput(stream.objects(), directory + "/" + name, options.baseObjectBytes()));
+            return createdOutputs.getLast();
+        };
         int chunkBytes = Math.min(options.backup().chunkBytes(), BackupOptions.DEFAULT.chunkBytes());
         BaseCopy copy = new BaseCopy(
                 environment,
                 client,
                 sources,
                 shardId,
-                new ShardCopy(environment, client, outputs, shardId, nodeId, copyId, chunkBytes));
+                new ShardCopy(environment, client, outputs, shardId, nodeId, copyId, chunkBytes),
+                createdOutputs);
         copiesByShardId.put(shardId, copy);
         directoriesByShardId.put(shardId, directory);
         return copy;

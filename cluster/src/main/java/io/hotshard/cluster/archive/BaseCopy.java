@@ -13,6 +13,7 @@ import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one base: a copy of a shard that ends at a barrier after its scan. One thread at a time. */
@@ -21,15 +22,29 @@ final class BaseCopy {
 
     /** A complete base, whose objects are durable. systemRows is a batch. */
     record Result(
-            ShardFiles files, long index, HistoryPosition position, long timeMs, byte[] systemRows, Barrier barrier) {}
+            ShardFiles files,
+            List<String> lastObjectNames,
+            long index,
+            HistoryPosition position,
+            long timeMs,
+            byte[] systemRows,
+            Barrier barrier) {}
 
     private final BackupEnvironment environment;
     private final ShardClient client;
     private final SourceSelector sources;
     private final int shardId;
     private final ShardCopy copy;
+    private final List<BaseOutput> outputs;
 
-    BaseCopy(BackupEnvironment environment, ShardClient client, SourceSelector sources, int shardId, ShardCopy copy) {
+    BaseCopy(
+            BackupEnvironment environment,
+            ShardClient client,
+            SourceSelector sources,
+            int shardId,
+            ShardCopy copy,
+            List<BaseOutput> outputs) {
+        this.outputs = outputs;
         this.environment = environment;
         this.client = client;
         this.sources = sources;
@@ -78,8 +93,12 @@ final class BaseCopy {
             return null;
         }
         long timeMs = Math.max(barrier.timeMs(), BatchCounters.readFrom(rows).timeMs());
+        ShardFiles files = image.finishFiles();
+        List<String> lastObjectNames = outputs.stream()
+                .flatMap(output -> output.findLastObjectName().stream())
+                .toList();
         return new Result(
-                image.finishFiles(), image.getIndex(), position, timeMs, SystemBatch.encodeRows(rows), barrier);
+                files, lastObjectNames, image.getIndex(), position, timeMs, SystemBatch.encodeRows(rows), barrier);
     }
 
     void closeCopy() {

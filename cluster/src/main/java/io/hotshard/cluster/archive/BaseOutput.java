@@ -7,6 +7,7 @@ import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.storage.files.FileDigest;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** Writes and reads a file of a base as numbered objects of one batch each. */
@@ -42,6 +43,11 @@ final class BaseOutput implements BatchOutput {
 
     static String getObjectName(String fileName, int objectNumber) {
         return fileName + "-" + objectNumber;
+    }
+
+    /** Returns nothing unless the file has several objects. */
+    Optional<String> findLastObjectName() {
+        return objectCount > 1 ? Optional.of(getObjectName(name, objectCount - 1)) : Optional.empty();
     }
 
     @Override

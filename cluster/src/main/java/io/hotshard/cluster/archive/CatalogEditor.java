@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ final class CatalogEditor {
     private final Map<Long, Long> abandonedMsByShardId;
     private final Map<Long, Long> deployMsByVersion;
     private final List<ArchivedApplication> applications;
+    private final List<String> lastBaseObjectNames;
     private long firstSequence;
 
     CatalogEditor(StreamCatalog catalog) {
@@ -34,6 +36,7 @@ final class CatalogEditor {
         abandonedMsByShardId = mergeMoments(catalog.abandonments().stream());
         deployMsByVersion = mergeMoments(catalog.deploys().stream());
         applications = new ArrayList<>(catalog.applications());
+        lastBaseObjectNames = new ArrayList<>(catalog.lastBaseObjectNames());
     }
 
     /** Returns the earliest time of each key, in a sorted and thread-safe map. */
@@ -51,7 +54,12 @@ final class CatalogEditor {
                 listMoments(deployMsByVersion),
                 List.copyOf(applications),
                 isolatedPartitions,
-                pauses);
+                pauses,
+                List.copyOf(lastBaseObjectNames));
+    }
+
+    void recordLastBaseObjects(List<String> names) {
+        lastBaseObjectNames.addAll(names);
     }
 
     void recordUses(Collection<Integer> shardIds, long timeMs) {
@@ -174,6 +182,8 @@ final class CatalogEditor {
             }
             return chain.withBases(List.copyOf(bases.subList(firstIndex, bases.size())));
         });
+        Set<String> baseDirectories = ArchiveStream.listBaseDirectories(chains);
+        lastBaseObjectNames.removeIf(name -> !baseDirectories.contains(ArchiveStream.getParentName(name)));
         firstSequence = Math.max(
                 firstSequence,
                 chains.stream()

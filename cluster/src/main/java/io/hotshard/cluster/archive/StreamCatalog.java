@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param deploys by version of the application, the time of its first batch in this slice, or UNKNOWN_TIME if it was first seen in a base
  * @param isolatedPartitions the entries of an {@link io.hotshard.cluster.backup.IsolationList}
  * @param pauses empty if release 0.4.0, which ignores them, has written the catalog
+ * @param lastBaseObjectNames the last object of each file of a base that has several; likewise empty
  */
 record StreamCatalog(
         int initialShardCount,
@@ -25,12 +26,13 @@ record StreamCatalog(
         List<Moment> deploys,
         List<ArchivedApplication> applications,
         List<String> isolatedPartitions,
-        List<Pause> pauses) {
+        List<Pause> pauses,
+        List<String> lastBaseObjectNames) {
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
-    static final StreamCatalog EMPTY =
-            new StreamCatalog(0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+    static final StreamCatalog EMPTY = new StreamCatalog(
+            0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     record Moment(long key, long timeMs) {}
 

@@ -26,14 +26,20 @@ final class VerificationPass {
     private static final int MAX_COMBINED_READ_BYTES = 4 << 20;
 
     /** The objects to verify. The bases and the applications are newest first. */
-    record Scope(long firstSequence, long lastSequence, List<Base> bases, List<ArchivedApplication> applications) {
+    record Scope(
+            long firstSequence,
+            long lastSequence,
+            List<Base> bases,
+            List<ArchivedApplication> applications,
+            List<String> lastBaseObjectNames) {
         /** Returns all that catalog retains. */
         static Scope selectAll(StreamCatalog catalog, long lastSequence) {
             List<Base> bases = catalog.chains().stream()
                     .flatMap(chain -> chain.bases().stream())
                     .sorted(Comparator.comparingLong(Base::logSequence).reversed())
                     .toList();
-            return createScope(bases, lastSequence, catalog.applications().reversed());
+            return createScope(
+                    catalog, bases, lastSequence, catalog.applications().reversed());
         }
 
         /** Returns what the latest time needs. */
@@ -43,14 +49,16 @@ final class VerificationPass {
                     .map(chain -> chain.bases().getLast())
                     .toList();
             return createScope(
+                    catalog,
                     bases,
                     lastSequence,
                     catalog.applications().reversed().stream().limit(1).toList());
         }
 
-        private static Scope createScope(List<Base> bases, long lastSequence, List<ArchivedApplication> applications) {
+        private static Scope createScope(
+                StreamCatalog catalog, List<Base> bases, long lastSequence, List<ArchivedApplication> applications) {
             long firstSequence = bases.stream().mapToLong(Base::logSequence).reduce(lastSequence, Math::min);
-            return new Scope(firstSequence, lastSequence, bases, applications);
+            return new Scope(firstSequence, lastSequence, bases, applications, catalog.lastBaseObjectNames());
         }
     }
 
@@ -83,13 +91,13 @@ final class VerificationPass {
         this.listener = listener;
     }
 
-    /** Finds the missing log objects, and the missing objects of a base's file except its last ones. */
+    /** Finds the missing objects of the log and the bases, except the last ones of a file that release 0.4.0 has recorded. */
     VerificationPass addListings(Scope scope) {
         addChecks(LongStream.rangeClosed(
                         scope.firstSequence() / ArchiveStream.GROUP_SIZE,
                         scope.lastSequence() / ArchiveStream.GROUP_SIZE)
                 .mapToObj(group -> () -> checkGroup(group, scope)));
-        return addChecks(scope.bases().stream().map(base -> () -> checkBaseDirectory(base)));
+        return addChecks(scope.bases().stream().map(base -> () -> checkBaseDirectory(base, scope)));
     }
 
     VerificationPass addApplications(Scope scope) {
@@ -188,7 +196,7 @@ final class VerificationPass {
         return 0;
     }
 
-    private long checkBaseDirectory(Base base) throws IOException {
+    private long checkBaseDirectory(Base base, Scope scope) throws IOException {
         String directory = ArchiveStream.findDirectory(base);
         if (directory == null) {
             return 0;
@@ -196,6 +204,11 @@ final class VerificationPass {
         Set<String> names = Set.copyOf(stream.objects().store().listNames(directory).stream()
                 .map(name -> directory + "/" + name)
                 .toList());
+        for (String name : scope.lastBaseObjectNames()) {
+            if (name.startsWith(directory + "/") && !names.contains(name)) {
+                listener.handleDamage(name, true);
+            }
+        }
         for (FileEntry file : listFiles(base)) {
             long objectCount = names.stream()
                     .filter(name -> name.matches(Pattern.quote(file.name()) + "-[0-9]+"))
