@@ -12,6 +12,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.backup.BackupEnvironment;
@@ -46,6 +47,7 @@ final class SpareShardRemovalTest {
     private static final long HASH = Isolation.hashPartition(PARTITION);
     private static final List<Integer> RESERVED_NODE_IDS = List.of(3, 4, 5);
     private static final int RECOVERY_DURATION_MS = 15_000;
+    private static final int STANDBY_DETECTION_MS = 6_000;
 
     @AutoClose
     private final ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
@@ -136,6 +138,24 @@ final class SpareShardRemovalTest {
             unreachableShardId = -1;
             runWorkerRounds(worker, 4);
             assertTrue(reportedTimeMs > writtenMs, "reportedTimeMs=" + reportedTimeMs);
+        }
+    }
+
+    @ParameterizedTest(name = "hasBase={0}")
+    @ValueSource(booleans = {false, true})
+    void pausesLongEnoughForATakeoverIfANeededShardStaysUnreadable(boolean hasBase) throws IOException {
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, hasBase ? 4 : 0);
+            unreachableShardId = shardId;
+            long writtenMs = incrementCounter();
+
+            assertTrue(measureLongestPauseMs(worker, 50_000) < STANDBY_DETECTION_MS);
+            assertTrue(measureLongestPauseMs(worker, 30_000) > STANDBY_DETECTION_MS);
+
+            unreachableShardId = -1;
+            assertTrue(measureLongestPauseMs(worker, 70_000) < STANDBY_DETECTION_MS);
+            assertRestoresCounter(hasBase ? writtenMs : test.events.getWallTimeMs() - 5_000);
         }
     }
 
@@ -268,6 +288,21 @@ final class SpareShardRemovalTest {
         runWorkerRounds(worker, 6);
         assertEquals(1, archive.readStatus().restorableIntervals().size());
         assertRestoresCounter(writtenMs);
+    }
+
+    /** Runs worker for durationMs, and returns the longest time without a new log object. */
+    private long measureLongestPauseMs(ArchiveWorker worker, long durationMs) throws IOException {
+        long writeMs = test.events.getWallTimeMs();
+        long longestMs = 0;
+        for (long endMs = writeMs + durationMs; test.events.getWallTimeMs() < endMs; ) {
+            long sequence = Archive.openArchive(archive.store).findLastSequence(0);
+            runWorkerRounds(worker, 1);
+            longestMs = Math.max(longestMs, test.events.getWallTimeMs() - writeMs);
+            if (Archive.openArchive(archive.store).findLastSequence(0) > sequence) {
+                writeMs = test.events.getWallTimeMs();
+            }
+        }
+        return longestMs;
     }
 
     /** Returns a time after the acknowledgment. */

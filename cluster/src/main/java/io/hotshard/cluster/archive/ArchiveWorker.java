@@ -21,10 +21,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +75,8 @@ public final class ArchiveWorker implements AutoCloseable {
     private final CatalogEditor catalog;
     private final RateLimitedLog failureLog = new RateLimitedLog(LOGGER::warn, "The archive lags");
     private final Map<Integer, ChainTail> tailsByShardId = new TreeMap<>();
+    private final Set<Integer> failedShardIds = ConcurrentHashMap.newKeySet();
+    private final StallMonitor stalls = new StallMonitor();
     private final Backfills backfills;
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
@@ -123,8 +128,11 @@ public final class ArchiveWorker implements AutoCloseable {
         scrubber = new ObjectScrubber(stream, damage, resources.baseEnvironment(), () -> stored);
     }
 
-    /** Writes the next log object. Returns whether more entries are waiting. */
+    /** Writes the next log object, unless {@link StallMonitor} has paused the worker. Returns whether more entries are waiting. */
     public boolean archiveLog() throws IOException {
+        if (stalls.isPaused(resources.logEnvironment().getMonotonicNs())) {
+            return false;
+        }
         advanceSpareShards();
         for (int shardId = options.slice().index();
                 shardId < logClient.getDirectory().getShardCount();
@@ -137,6 +145,7 @@ public final class ArchiveWorker implements AutoCloseable {
         applications.archiveApplication(listAllTails(), sequence);
         recordLoggedPauses();
         writeObject();
+        monitorStalls();
         return isBehind;
     }
 
@@ -420,6 +429,7 @@ public final class ArchiveWorker implements AutoCloseable {
                         tails.stream(), backfills.listDueTails(environment.getMonotonicNs()).stream())
                 .filter(tail -> !logClient.getReplicaNodeIds(tail.getShardId()).isEmpty())
                 .toList();
+        failedShardIds.clear();
         long reportLimitMs = computeReportLimitMs();
         environment.runTasks(dueTails, tail -> {
             try {
@@ -428,6 +438,9 @@ public final class ArchiveWorker implements AutoCloseable {
             } catch (IOException e) {
                 // Throws if the worker is stopping.
                 environment.sleepFor(0);
+                if (tails.contains(tail)) {
+                    failedShardIds.add(tail.getShardId());
+                }
                 failureLog.logWarning(
                         environment.getMonotonicNs(), () -> "shardId=" + tail.getShardId() + ": " + e.getMessage());
             }
@@ -438,6 +451,31 @@ public final class ArchiveWorker implements AutoCloseable {
         isBusy = clusterBytes * 1e9 > (double) SourceSelector.MAX_QUIET_BYTES_PER_SECOND * (nowNs - lastRoundNs);
         lastRoundNs = nowNs;
         return isBehind.get() || tails.size() < tailsByShardId.size();
+    }
+
+    /** A base can take longer than the timeout, so a shard without a chain is stalled only if it gives no barrier. */
+    private void monitorStalls() {
+        long nowNs = resources.logEnvironment().getMonotonicNs();
+        Set<Integer> unreadShardIds = listNeededShardIds().stream()
+                .filter(shardId -> catalog.getFirstUseMs(shardId) != Long.MAX_VALUE)
+                .filter(shardId -> {
+                    ChainTail tail = tailsByShardId.get(shardId);
+                    return tail == null
+                            || (failedShardIds.contains(shardId)
+                                    && !tail.getSpareProof().holdsAt(nowNs));
+                })
+                .collect(Collectors.toSet());
+        stalls.recordRound(
+                unreadShardIds, shardId -> !tailsByShardId.containsKey(shardId) && givesBarrier(shardId), nowNs);
+    }
+
+    private boolean givesBarrier(int shardId) {
+        try {
+            logClient.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** A base starts a chain, or joins one that has reached it in the same history. */
