@@ -160,6 +160,30 @@ final class SpareShardRemovalTest {
     }
 
     @Test
+    void needsAnAbandonedShardAgainOnceItsIdHasReplicas() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        ClusterState stateWithReplicas = test.getState();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            incrementCounter();
+            endIsolation(shardId);
+            runWorkerRounds(worker, 4);
+            removeStoppedNodes(RESERVED_NODE_IDS);
+            requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+            runWorkerRounds(worker, 2);
+            long abandonedMs = test.events.getWallTimeMs();
+            runWorkerRounds(worker, 4);
+
+            outdatedState = stateWithReplicas;
+            long reusedMs = test.events.getWallTimeMs();
+            runWorkerRounds(worker, 6);
+
+            assertFalse(isListed(reusedMs + 500));
+            assertRestoresCounter(abandonedMs);
+        }
+    }
+
+    @Test
     void reportsNoConflictIfPartitionReturnedToAnotherShard() {
         int formerShardId = test.getState().getOwner(HASH).shardId();
         int shardId = isolateOnReservedNodes();

@@ -72,10 +72,7 @@ final class ArchiveView {
             chainsByShardId
                     .getOrDefault(firstUse.getKey().intValue(), List.of())
                     .forEach(chain -> covered.add(chain.interval()));
-            Long abandonedMs = abandonedMsByShardId.get(firstUse.getKey());
-            if (abandonedMs != null) {
-                covered.add(new Interval(abandonedMs, Long.MAX_VALUE));
-            }
+            covered.addAll(listAbandonedIntervals(firstUse.getKey().intValue()));
             intervals = intersectIntervals(intervals, mergeIntervals(covered));
         }
         for (Head head : heads) {
@@ -109,7 +106,7 @@ final class ArchiveView {
     }
 
     boolean isAbandoned(int shardId, long timeMs) {
-        return abandonedMsByShardId.getOrDefault((long) shardId, Long.MAX_VALUE) <= timeMs;
+        return listAbandonedIntervals(shardId).stream().anyMatch(interval -> interval.containsTime(timeMs));
     }
 
     /** Returns version, or if the archive has missed that, the next one. A version can run on earlier data. */
@@ -131,6 +128,17 @@ final class ArchiveView {
                 .filter(pause -> pause.startMs() <= timeMs && timeMs <= pause.endMs())
                 .map(StreamCatalog.Pause::functionName)
                 .collect(Collectors.toSet());
+    }
+
+    private List<Interval> listAbandonedIntervals(int shardId) {
+        return Stream.concat(
+                        heads.stream()
+                                .flatMap(head -> head.catalog().endedAbandonments().stream())
+                                .filter(abandonment -> abandonment.shardId() == shardId)
+                                .map(abandonment -> new Interval(abandonment.startMs(), abandonment.endMs())),
+                        Stream.ofNullable(abandonedMsByShardId.get((long) shardId))
+                                .map(startMs -> new Interval(startMs, Long.MAX_VALUE)))
+                .toList();
     }
 
     /** Returns times whose cuts certainly have another application. The deploy times of an earlier numbering are lost. */

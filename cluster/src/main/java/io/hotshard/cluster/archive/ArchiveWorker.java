@@ -133,6 +133,8 @@ public final class ArchiveWorker implements AutoCloseable {
         if (stalls.isPaused(resources.logEnvironment().getMonotonicNs())) {
             return false;
         }
+        // A cluster that returns to copies of its disks uses the ID of an abandoned shard again.
+        catalog.endAbandonments(logClient::isAbandoned, archivedTimeMs);
         advanceSpareShards();
         for (int shardId = options.slice().index();
                 shardId < logClient.getDirectory().getShardCount();
@@ -201,6 +203,7 @@ public final class ArchiveWorker implements AutoCloseable {
                 0,
                 List.of(),
                 firstUses,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

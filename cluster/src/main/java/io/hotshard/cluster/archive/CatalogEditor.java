@@ -4,6 +4,7 @@ import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
+import io.hotshard.cluster.archive.StreamCatalog.EndedAbandonment;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ final class CatalogEditor {
     private final Map<Long, Long> deployMsByVersion;
     private final List<ArchivedApplication> applications;
     private final List<String> lastBaseObjectNames;
+    private final List<EndedAbandonment> endedAbandonments;
     private long firstSequence;
 
     CatalogEditor(StreamCatalog catalog) {
@@ -37,6 +40,7 @@ final class CatalogEditor {
         deployMsByVersion = mergeMoments(catalog.deploys().stream());
         applications = new ArrayList<>(catalog.applications());
         lastBaseObjectNames = new ArrayList<>(catalog.lastBaseObjectNames());
+        endedAbandonments = new ArrayList<>(catalog.endedAbandonments());
     }
 
     /** Returns the earliest time of each key, in a sorted and thread-safe map. */
@@ -55,7 +59,8 @@ final class CatalogEditor {
                 List.copyOf(applications),
                 isolatedPartitions,
                 pauses,
-                List.copyOf(lastBaseObjectNames));
+                List.copyOf(lastBaseObjectNames),
+                List.copyOf(endedAbandonments));
     }
 
     void recordLastBaseObjects(List<String> names) {
@@ -80,6 +85,16 @@ final class CatalogEditor {
         abandonedMsByShardId.putIfAbsent((long) shardId, timeMs);
     }
 
+    /** Makes every time after endMs need the shards that no longer pass isAbandoned. */
+    void endAbandonments(IntPredicate isAbandoned, long endMs) {
+        abandonedMsByShardId.forEach((shardId, startMs) -> {
+            if (!isAbandoned.test(shardId.intValue())) {
+                endedAbandonments.add(new EndedAbandonment(shardId.intValue(), startMs, endMs));
+                abandonedMsByShardId.remove(shardId);
+            }
+        });
+    }
+
     /** Returns the shards that have a chain or a use, and were not abandoned. */
     List<Integer> listNeededShardIds() {
         return Stream.concat(
@@ -97,7 +112,9 @@ final class CatalogEditor {
 
     /** Returns whether shardId was created after the slice's first object, and has had no chain. */
     boolean isNewShard(int shardId) {
-        return shardId >= initialShardCount && chains.stream().noneMatch(chain -> chain.shardId() == shardId);
+        return shardId >= initialShardCount
+                && chains.stream().noneMatch(chain -> chain.shardId() == shardId)
+                && endedAbandonments.stream().noneMatch(abandonment -> abandonment.shardId() == shardId);
     }
 
     @Nullable

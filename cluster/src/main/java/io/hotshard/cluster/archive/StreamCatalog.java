@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isolatedPartitions the entries of an {@link io.hotshard.cluster.backup.IsolationList}
  * @param pauses empty if release 0.4.0, which ignores them, has written the catalog
  * @param lastBaseObjectNames the last object of each file of a base that has several; likewise empty
+ * @param endedAbandonments those that are no longer in abandonments, since the ID can be used again; likewise empty
  */
 record StreamCatalog(
         int initialShardCount,
@@ -27,14 +28,18 @@ record StreamCatalog(
         List<ArchivedApplication> applications,
         List<String> isolatedPartitions,
         List<Pause> pauses,
-        List<String> lastBaseObjectNames) {
+        List<String> lastBaseObjectNames,
+        List<EndedAbandonment> endedAbandonments) {
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
     static final StreamCatalog EMPTY = new StreamCatalog(
-            0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     record Moment(long key, long timeMs) {}
+
+    /** No cut from startMs through endMs needs the shard. */
+    record EndedAbandonment(int shardId, long startMs, long endMs) {}
 
     /** The function can have been paused at any time from startMs through endMs. */
     record Pause(String functionName, long startMs, long endMs) {}

@@ -67,7 +67,7 @@ public final class ShardClient {
     }
 
     /** Other shards can depend on an abandoned shard, but it has no range and no loan. */
-    boolean isAbandoned(int shardId) {
+    public boolean isAbandoned(int shardId) {
         Directory current = getDirectory();
         return shardId < current.getShardCount()
                 && current.getReplicaNodeIds(shardId).isEmpty();
