@@ -13,9 +13,12 @@ Release 0.4.0 had this rule in `DiscardCoordinator`, and weaker versions elsewhe
 | `ReplicaLifecycle.emptyUnreadableFiles` | All files | A `RebuildPermit`: an entry that the leader appended after the request is committed, and durable on a majority of others. The hard state must name the leader's timeline, unless the shard has only one. Otherwise the files are renamed. |
 | `ReplicaContext.discardCheckpoint` | The checkpoint | A `DiscardPermit` for the whole log |
 | `ReplicaFilesRemovedException` | The rows in memory, after another program has removed the files | The same permit. `RemovedFilesDisk` keeps a failed task from closing the replica earlier. |
+| `ReplicaLifecycle.abandonIncompleteReplica` | The same rows, if the shard has no leader | None, since the operator accepts a loss. Memory without files can neither vote nor lead. |
 | `ReplicaSupervisor.deleteReplica`, open replica | All files | The directory omits it, and its log has the removal, or a successor has committed the removal and all commits of this replica in the same history. Possibly committed entries are copied first. |
 | The same, closed replica | All files | The leader has committed the removal and the files' commit point, and no timeline that can lose commits lies between them |
-| The same, abandoned shard | All files | The directory abandons only an empty shard, and the replica's own rows assign it no range. Unapplied entries are copied first. A closed replica stays. |
+| The same, closed and unreadable for 45 s | All files | The same, for the hard state's commit point, or for the origin if that is unreadable too. It needs cluster version 3. Otherwise the files stay, and `status` warns. |
+| The same, abandoned spare shard | All files | For a repair delay, other leaders have owned all hashes, and had no loan or move with it. A leader that is recovering or suspended reports no hashes. |
+| The same, abandoned creation | All files | The directory abandons only an empty shard, and the replica's own rows assign it no range. Unapplied entries are copied first. A closed replica stays. |
 | The same, arbiter | Positions | It stores no data, and the directory has seen the commit of its removal |
 | `ReplicaSupervisor.prepareFiles`, `resumeDeletions` | The remainder of a deleted replica, or the files of a shard's ID before its creation | The tombstone of a deletion above, or this process's incarnation among the initial voters of a shard that the node has never reported |
 | `Follower.acceptEntries` | A conflicting suffix | An elected leader lacks it, so it is uncommitted. After a missed recovery, or a missed timeline that needed all voters, it is copied first. |

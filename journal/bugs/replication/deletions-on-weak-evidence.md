@@ -14,5 +14,5 @@
 A damaged replica with entries, but without a known commit, now asks its successors too.
 
 ## Cost
-The new recipient needs cluster version 3. A replica of an abandoned shard stays if it missed the departure of its range, and so does a removed one that
-missed a recovery and never opens. A forced recovery can leave a further `abandoned-log-*` file, and so a warning.
+The new recipient needs cluster version 3. A removed replica stays if it has
+missed a recovery and never opens. [Two later fixes](removed-replicas-never-deleted.md) delete other replicas that these checks kept. A forced recovery can leave a further `abandoned-log-*` file, and so a warning.

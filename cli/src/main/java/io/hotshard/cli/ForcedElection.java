@@ -73,7 +73,7 @@ final class ForcedElection {
             """.formatted(shard.shardId(), shard.problem(), trustedNodeIds));
         if (!unusableNodeIds.isEmpty()) {
             text.append("The checkpoints on nodes " + unusableNodeIds + " need log entries that no running replica has,"
-                    + " so THEIR TRANSACTIONS ARE LOST. Those replicas restart empty, and keep their files as shard-"
+                    + " or were removed, so THEIR TRANSACTIONS ARE LOST. Those replicas restart empty, and keep their files as shard-"
                     + shard.shardId() + "/" + AbandonedFiles.NAME_PREFIX + "* until you delete them.\n");
         }
         text.append(describeStoppedNodes(trustedNodeIds));

@@ -1,13 +1,14 @@
 package io.hotshard.cluster;
 
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.log.LogListing;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 
 /** Empties a closed replica without deleting its files, which can be the last copy of acknowledged transactions. */
 public final class AbandonedFiles {
-    public static final String NAME_PREFIX = "abandoned-";
+    public static final String NAME_PREFIX = LogListing.ABANDONED_NAME_PREFIX;
 
     private AbandonedFiles() {}
 

@@ -47,7 +47,7 @@ final class DiskMonitor implements TransferAdmission {
     private @Nullable String transferRefusal;
     private boolean measuring;
     private boolean filesRemoved;
-    private List<String> abandonedSuffixNames = List.of();
+    private List<String> abandonedFileNames = List.of();
     private long measuredWrittenBytes;
     private long measuredLogBytes;
     private long nowNs;
@@ -140,7 +140,7 @@ final class DiskMonitor implements TransferAdmission {
         disk.submit(Disk.Queue.READ, task, measurement -> {
             measuring = false;
             filesRemoved = !measurement.listing().hasSegments();
-            abandonedSuffixNames = measurement.listing().abandonedSuffixNames();
+            abandonedFileNames = measurement.listing().abandonedFileNames();
             measuredLogBytes = appendedBytes;
             remainingExhaustedMeasurementCount = Math.max(0, remainingExhaustedMeasurementCount - 1);
             updateState(measurement.space());
@@ -297,8 +297,8 @@ final class DiskMonitor implements TransferAdmission {
         return filesRemoved;
     }
 
-    List<String> getAbandonedSuffixNames() {
-        return abandonedSuffixNames;
+    List<String> getAbandonedFileNames() {
+        return abandonedFileNames;
     }
 
     boolean isFull() {

@@ -518,7 +518,7 @@ public final class ShardReplica implements AutoCloseable {
                 resources.getSpareRowBytes(),
                 store.getResults().getMemoryBytes(),
                 log.getBytesAfter(log.getStartPosition().index()),
-                disk.getAbandonedSuffixNames(),
+                disk.getAbandonedFileNames(),
                 replicaStatus,
                 statistics,
                 engine.getRangeStatus(),

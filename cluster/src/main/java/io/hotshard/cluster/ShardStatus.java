@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param serving whether the replica leads and executes calls
  * @param writeRefusal why the replica refuses writes or its leader's checkpoint, or null if it does not
  * @param spareRowMemoryBytes how far the rows can grow, within their own limit and the node's
- * @param abandonedLogFiles the files with possibly committed entries that the shard has resumed without
+ * @param abandonedLogFiles the files with possibly committed entries that the shard may lack
  * @param ranges null unless the replica is serving
  * @param archivedTimeMs the time through which the shard is archived, if a worker has recently read this replica, or 0
  */

@@ -4,8 +4,10 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.checkpoint.CheckpointStart;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.UnreadableFileException;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogSummary;
+import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
 
 /** States that the entries from the start of timeline through index are committed, and belong to that timeline. */
@@ -41,6 +43,16 @@ public record CommitPoint(Timeline timeline, long index) {
         byte[] metadata = checkpoint.metadata();
         return createPoint(
                 metadata == null ? hardState.initialConfiguration() : Configuration.decodeBytes(metadata), index);
+    }
+
+    /** Returns a lower bound of {@link #readStoredPoint} from the hard state alone, or the origin if that is unreadable. Blocks. */
+    public static CommitPoint readVerifiedPoint(FileSystem files) throws IOException {
+        try {
+            byte[] bytes = SegmentedLog.readHardState(files);
+            return bytes == null ? ORIGIN : HardState.decodeBytes(bytes).verifiedPoint();
+        } catch (UnreadableFileException _) {
+            return ORIGIN;
+        }
     }
 
     /** configuration is the one in effect at index. */

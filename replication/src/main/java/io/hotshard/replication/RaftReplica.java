@@ -638,10 +638,13 @@ public final class RaftReplica implements Replica {
 
     @Override
     public ReplicaStatus getStatus() {
+        // Only a leader's permit or an operator's recovery ends this state.
+        boolean lacksFiles = context.areFilesRemoved() && !role.hasLiveLeader();
+        LogPosition lastPosition = lacksFiles ? LogPosition.ORIGIN : context.getUsableLastPosition();
         ReplicaStatus.Role statusRole = switch (role) {
             case Follower _ when context.options.arbiter() -> ReplicaStatus.Role.ARBITER;
             case Follower _ ->
-                context.isRejoining() || context.isRebuilding()
+                lacksFiles || context.isRejoining() || context.isRebuilding()
                         ? ReplicaStatus.Role.REJOINING
                         : ReplicaStatus.Role.FOLLOWER;
             case Candidate _ -> ReplicaStatus.Role.CANDIDATE;
@@ -651,11 +654,11 @@ public final class RaftReplica implements Replica {
                 statusRole,
                 getTerm(),
                 getLeaderNodeId(),
-                context.isVerified(),
-                context.isRejoining(),
-                context.getUsableLastPosition().term(),
-                context.getUsableLastPosition().index(),
-                context.findMissingPosition(),
+                !lacksFiles && context.isVerified(),
+                lacksFiles || context.isRejoining(),
+                lastPosition.term(),
+                lastPosition.index(),
+                lacksFiles ? ReplicaStatus.UNREACHABLE_POSITION : context.findMissingPosition(),
                 getCommitIndex(),
                 getAppliedPosition().index(),
                 role instanceof Leader leader ? leader.getFollowerStatuses() : List.of(),

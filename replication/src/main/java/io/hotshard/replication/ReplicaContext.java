@@ -482,6 +482,10 @@ final class ReplicaContext {
         this.filesRemoved = filesRemoved;
     }
 
+    boolean areFilesRemoved() {
+        return filesRemoved;
+    }
+
     DiscardState getDiscardState() {
         if (filesRemoved) {
             return DiscardState.FILES_REMOVED;
@@ -545,6 +549,7 @@ final class ReplicaContext {
         return electable
                 && !options.arbiter()
                 && !isRejoining()
+                && !filesRemoved
                 && !isRebuilding()
                 && membership.allowsCandidacy()
                 && !installingCheckpoint

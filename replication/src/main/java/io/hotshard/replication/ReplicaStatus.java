@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderNodeId -1 if unknown
  * @param verified whether the replica holds the committed entry that registers its process
- * @param directoryLost whether the replica started with an empty or damaged directory, and so does not vote
+ * @param directoryLost whether the replica started with an empty or damaged directory or has lost its files, and so does not vote
  * @param missingPosition the entry through which the checkpoint needs the log, if the log lacks it
  * @param followers the other members and the learners; empty unless the replica leads
  * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
@@ -34,6 +34,9 @@ public record ReplicaStatus(
         List<Integer> outdatedNodeIds,
         List<Integer> conflictingNodeIds,
         long fullRestartId) {
+    /** The missingPosition of a replica whose files were removed. No log reaches it, so a forced recovery empties that replica. */
+    static final LogPosition UNREACHABLE_POSITION = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+
     public enum Role {
         /** Started with an empty or damaged directory, or without its checkpoint, and cannot stand until it has caught up. */
         REJOINING,

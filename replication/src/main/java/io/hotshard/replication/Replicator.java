@@ -138,7 +138,11 @@ final class Replicator {
         return identity.verified() && getTrust() == Trust.VERIFIED;
     }
 
+    /** A follower without files can acknowledge nothing, so its responses do not refute an operator's waiver. */
     Trust getTrust() {
+        if (discardState == DiscardState.FILES_REMOVED && context.isWaived(nodeId)) {
+            return Trust.EXCLUDED;
+        }
         return context.membership.getConfiguration().evaluateTrust(nodeId, identity);
     }
 

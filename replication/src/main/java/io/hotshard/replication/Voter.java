@@ -47,6 +47,10 @@ final class Voter {
 
     /** Answers a request whose term is at most the current one. */
     void handleRequest(int senderNodeId, VoteRequest request, Role role) {
+        if (context.areFilesRemoved()) {
+            // This replica can store no vote, and any response would refute an operator's waiver of it.
+            return;
+        }
         int logComparison = compareLog(request);
         if (request.header().term() < context.getTerm() || context.isRejoining() || role.hasLiveLeader()) {
             context.sendMessage(senderNodeId, createResponse(request, false, false));

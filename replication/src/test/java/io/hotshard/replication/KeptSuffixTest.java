@@ -129,7 +129,7 @@ final class KeptSuffixTest {
         leader.startProcess();
         resumed.waitUntilConverged();
 
-        assertEquals(List.of(), LogListing.readFrom(leader.files).abandonedSuffixNames());
+        assertEquals(List.of(), LogListing.readFrom(leader.files).listAbandonedSuffixNames());
     }
 
     /** The new leader starts the timeline because it has not heard from node 4, with which it then commits. */
@@ -153,7 +153,7 @@ final class KeptSuffixTest {
         firstLeader.startProcess();
         fiveVoters.waitUntilConverged();
 
-        assertEquals(List.of(), LogListing.readFrom(firstLeader.files).abandonedSuffixNames());
+        assertEquals(List.of(), LogListing.readFrom(firstLeader.files).listAbandonedSuffixNames());
     }
 
     @Test
@@ -252,7 +252,7 @@ final class KeptSuffixTest {
         cluster.runForMs(100);
 
         assertEquals(0, leader.log.getLastIndex());
-        assertEquals(List.of(expectedName), LogListing.readFrom(leader.files).abandonedSuffixNames());
+        assertEquals(List.of(expectedName), LogListing.readFrom(leader.files).listAbandonedSuffixNames());
     }
 
     @Test
@@ -285,6 +285,6 @@ final class KeptSuffixTest {
     }
 
     private List<String> listKeptFiles() throws IOException {
-        return LogListing.readFrom(returningNode.files).abandonedSuffixNames();
+        return LogListing.readFrom(returningNode.files).listAbandonedSuffixNames();
     }
 }

@@ -73,7 +73,7 @@ final class HealthRoutes {
         this.admin = admin;
         this.ownVerdict = ownVerdict;
         this.sharedStatus =
-                SharedResult.shareWhileRunning(() -> node.collectStatus().join());
+                SharedResult.shareWhileRunning(() -> node.collectMemberStatus().join());
         this.rejoinMonitor = new RejoinMonitor(node.getNodeId(), System::nanoTime);
         this.verdict = new SharedResult<>(this::fetchVerdict, () -> VERDICT_LIFETIME_MS, System::nanoTime);
     }

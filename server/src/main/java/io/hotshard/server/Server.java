@@ -175,7 +175,7 @@ public final class Server implements AutoCloseable {
     }
 
     private boolean isLoadingReplicas() {
-        NodeStatus status = node.collectStatus().join();
+        NodeStatus status = node.collectMemberStatus().join();
         return !status.closedShards().isEmpty()
                 || status.shards().stream().anyMatch(shard -> isCatchingUp(shard.replica()));
     }

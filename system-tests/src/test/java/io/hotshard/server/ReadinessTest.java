@@ -3,9 +3,11 @@ package io.hotshard.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -73,6 +75,31 @@ final class ReadinessTest {
             }
 
             waitForProbeStatus(cluster, 2, "REJOINING");
+        }
+    }
+
+    @Test
+    void reportsNodeAsReadyAndWarnsWhileItsRemovedReplicaCannotOpen(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(directory, 4, 3, Transport.LOOPBACK, Map.of(), null).startAllNodes()) {
+            ClusterState state = cluster.admin.waitForState(
+                    current -> current.getVersion() > ClusterState.INITIAL_VERSION, TestCluster.TIMEOUT);
+            int shardId = state.getDataShards().stream()
+                    .filter(shard -> !shard.getDataNodeIds().contains(0))
+                    .findFirst()
+                    .orElseThrow()
+                    .shardId();
+            cluster.stopNode(0);
+            // The marker is that of a former replica. A directory in place of its hard state makes each read fail.
+            Path dataDirectory = cluster.getNodeDirectory(0).path().resolve("data");
+            Files.createDirectories(dataDirectory.resolve("shard-" + shardId + "/vote"));
+            Files.createFile(dataDirectory.resolve("agent/replica-" + shardId + "-1"));
+            cluster.startNode(0);
+
+            cluster.waitForStatus(
+                    status -> String.valueOf(status.shards().get(shardId).problem())
+                            .startsWith("node 0 keeps a removed replica"));
+            waitUntilReady(cluster, 0);
         }
     }
 

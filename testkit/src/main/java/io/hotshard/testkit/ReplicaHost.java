@@ -118,6 +118,15 @@ final class ReplicaHost {
         return EventQueue.drawDurationNs(diskRandom, maxDelayMs / 50, maxDelayMs);
     }
 
+    /** Makes all reads of the existing files whose names start with namePrefix fail. */
+    void failReads(String namePrefix) throws IOException {
+        for (String name : files.listFiles()) {
+            if (name.startsWith(namePrefix)) {
+                files.failReads(name);
+            }
+        }
+    }
+
     void flipRandomBit() {
         everCorrupted = true;
         files.flipRandomBit();

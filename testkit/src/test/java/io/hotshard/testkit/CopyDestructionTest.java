@@ -126,6 +126,49 @@ final class CopyDestructionTest {
         followers.forEach(host -> assertEquals(1, host.getOpenCount()));
     }
 
+    @ParameterizedTest(name = "restartsOtherFollower={0}")
+    @ValueSource(booleans = {false, true})
+    void resumesWithoutRunningReplicaWhoseFilesWereRemoved(boolean restartsOtherFollower) throws IOException {
+        removeFilesAndRestartLeader(List.of(firstFollower));
+        if (restartsOtherFollower) {
+            secondFollower.closeReplica();
+            secondFollower.openReplica();
+        }
+        scenario.cluster.runFor(6_000);
+        SimulatedShard shard = scenario.cluster.getShard(HOME);
+        List<Integer> nodeIds = List.of(firstFollower.getNode().getNodeId());
+        assertEquals(nodeIds, shard.createDestroyedNodesPlan().getMissingNodeIds());
+        assertEquals(1, firstFollower.getOpenCount());
+
+        shard.declareDestroyedNodes(nodeIds);
+        scenario.cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+
+        assertEquals(WRITE_COUNT + 1, incrementCounter(1));
+    }
+
+    @Test
+    void forcesRecoveryWithRunningReplicasWhoseFilesWereRemoved() throws IOException {
+        removeFilesAndRestartLeader(List.of(firstFollower, secondFollower));
+        scenario.cluster.runFor(6_000);
+
+        scenario.cluster.getShard(HOME).forceRecovery();
+        scenario.cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+
+        assertEquals(WRITE_COUNT + 1, incrementCounter(1));
+    }
+
+    @Test
+    void reportsRenamedFilesWhoseTimelineIsUnreadable() throws IOException {
+        scenario.cluster.restartAfterPowerLoss();
+        scenario.cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        reopenWithReadErrors(secondFollower, "");
+
+        scenario.cluster.runFor(READ_FAULT_MS);
+
+        List<String> names = secondFollower.findStatus().abandonedLogFiles();
+        assertTrue(names.contains(AbandonedFiles.NAME_PREFIX + "0-vote"), names::toString);
+    }
+
     @Test
     void refusesRemovalWithoutSuccessorsWhileItOwnsARange() {
         for (ReplicaHost host : scenario.getHosts(HOME)) {
@@ -168,6 +211,14 @@ final class CopyDestructionTest {
         scenario.checkConvergence();
     }
 
+    private void removeFilesAndRestartLeader(List<ReplicaHost> followers) throws IOException {
+        leader.closeReplica();
+        for (ReplicaHost host : followers) {
+            ShardReplica.deleteFiles(host.getFiles());
+        }
+        leader.openReplica();
+    }
+
     private void endFaults() {
         for (ReplicaHost host : scenario.getHosts(HOME)) {
             host.setFsyncHung(false);
@@ -178,11 +229,7 @@ final class CopyDestructionTest {
 
     private static void reopenWithReadErrors(ReplicaHost host, String namePrefix) throws IOException {
         host.closeReplica();
-        for (String name : host.getFiles().listFiles()) {
-            if (name.startsWith(namePrefix)) {
-                host.getFiles().failReads(name);
-            }
-        }
+        host.failReads(namePrefix);
         host.openReplica();
     }
 

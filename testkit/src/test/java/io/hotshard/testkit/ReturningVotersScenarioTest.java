@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Former voters return to a cluster with a controller. Nodes 0 to 2 found both shard 0 and the directory shard. */
 final class ReturningVotersScenarioTest {
     private static final int SETTLE_TIME_MS = 2000;
+    /** Exceeds the duration of read errors after which a removed replica asks with a lower bound of its commit point. */
+    private static final int READ_FAULT_MS = 55_000;
+
     private static final int INITIAL_VOTER_COUNT = 3;
     /** The balance delay exceeds the duration of a test, so only repairs change the placement. */
     private static final ControlOptions CONTROL_OPTIONS =
@@ -162,6 +166,43 @@ final class ReturningVotersScenarioTest {
         assertEquals(List.of(), getNode(0).getState().getShardsOnNode(0));
         assertNotEquals(0, removedVoter.getFiles().getUsedBytes());
         assertTrue(listConflictingNodeIds().contains(0), cluster::describeShards);
+    }
+
+    @ParameterizedTest(name = "namePrefix={0}")
+    @ValueSource(strings = {"", "log-"})
+    void deletesRemovedReplicaWithUnreadableFiles(String namePrefix) throws IOException {
+        ReplicaHost removedVoter = getNode(0).getHost(SplitBrainProbe.SHARD_ID);
+        replaceVoter(0);
+        restartWithReadErrors(removedVoter, namePrefix);
+
+        healNetwork();
+        assertNotEquals(0, removedVoter.getFiles().getUsedBytes());
+        cluster.runFor(READ_FAULT_MS);
+
+        assertEquals(0, removedVoter.getFiles().getUsedBytes());
+    }
+
+    @Test
+    void keepsSecondHistoryOfRemovedReplicaWithUnreadableLog() throws IOException {
+        List<DiskImage> backups =
+                initialVoters.stream().map(SimulatedNode::copyDisk).toList();
+        replaceVoter(0);
+        replaceVoter(1);
+        startSecondHistory(backups);
+        ReplicaHost removedVoter = getNode(0).getHost(SplitBrainProbe.SHARD_ID);
+        restartWithReadErrors(removedVoter, "log-");
+
+        healNetwork();
+        cluster.runFor(READ_FAULT_MS);
+
+        assertEquals(List.of(), getNode(0).getState().getShardsOnNode(0));
+        assertNotEquals(0, removedVoter.getFiles().getUsedBytes());
+    }
+
+    private static void restartWithReadErrors(ReplicaHost host, String namePrefix) throws IOException {
+        host.getNode().crashProcess(false);
+        host.failReads(namePrefix);
+        host.getNode().startProcess();
     }
 
     private void startSecondHistory(List<DiskImage> backups) {

@@ -16,6 +16,7 @@ import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.RangeStatus;
@@ -150,14 +151,7 @@ final class SpareShardRemovalTest {
     void keepsSpareShardThatHoldsABorrowedRow() {
         int shardId = isolateOnReservedNodes();
         HeldFrames returns = createNetwork().holdMessages(Return.class);
-        int ownerShardId = (test.getState().getOwner(HASH + 1).shardId() + 1) % 3;
-        long ownerId = LongStream.iterate(0, id -> id + 1)
-                .filter(id -> test.getState()
-                                .getOwner(CounterApplication.PARTITION.hashPartition(id))
-                                .shardId()
-                        == ownerShardId)
-                .findFirst()
-                .orElseThrow();
+        long ownerId = findPartitionId(1);
         test.cluster
                 .getRequests()
                 .executeRequest(
@@ -170,6 +164,86 @@ final class SpareShardRemovalTest {
         removeStoppedNodes(RESERVED_NODE_IDS);
 
         assertEquals(List.of(), listRemovedNodeIds());
+    }
+
+    /** The request of the dedicated shard waits at the owner until another borrower returns the row. */
+    @Test
+    void endsLoanThatFollowsTheAbandonmentOfItsBorrower() {
+        int shardId = isolateOnReservedNodes();
+        List<CounterId> counterIds = List.of(new CounterId(findPartitionId(1), 0));
+        CounterApplication.Command otherCommand = new CounterApplication.Command(findPartitionId(2), counterIds, "");
+        ScriptedNetwork network = createNetwork();
+        HeldFrames returns = network.holdMessages(Return.class);
+        test.cluster.getRequests().executeRequest(INCREMENT, otherCommand);
+        returns.waitForFrames(1);
+        sendIncrement(shardId, new CounterApplication.Command(PARTITION_ID, counterIds, ""));
+        test.events.runFor(500);
+        requireState(
+                network.findSentFrames(Acquire.class).stream().anyMatch(frame -> frame.senderShardId() == shardId),
+                "the dedicated shard has requested no row");
+        runCommand(new Command.EndIsolation(PARTITION));
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
+        removeStoppedNodes(RESERVED_NODE_IDS);
+        requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+
+        returns.releaseFrames();
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        int ownerShardId = test.getState()
+                .getOwner(CounterApplication.PARTITION.hashPartition(findPartitionId(1)))
+                .shardId();
+        assertEquals(List.of(), getLeaderStatus(ownerShardId).engine().borrowerShardIds());
+        assertEquals(
+                2,
+                sendIncrement(ownerShardId, new CounterApplication.Command(findPartitionId(1), counterIds, ""))
+                        .awaitCount());
+    }
+
+    @ParameterizedTest(name = "canOpen={0}")
+    @ValueSource(booleans = {true, false})
+    void deletesReplicaThatMissedTheDepartureOfItsRange(boolean canOpen) {
+        int shardId = isolateOnReservedNodes();
+        test.waitUntilSettled();
+        int leaderNodeId = getLeaderStatus(shardId).nodeId();
+        List<Integer> followerNodeIds = RESERVED_NODE_IDS.stream()
+                .filter(nodeId -> nodeId != leaderNodeId)
+                .toList();
+        SimulatedNode outdatedNode = test.getNode(followerNodeIds.getFirst());
+        outdatedNode.crashProcess(false);
+        runCommand(new Command.EndIsolation(PARTITION));
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
+        removeStoppedNodes(List.of(followerNodeIds.getLast()));
+        requireState(test.getState().getShard(shardId).getDataNodeIds().isEmpty(), "the spare shard was not abandoned");
+        ReplicaHost host = outdatedNode.getHost(shardId);
+        if (!canOpen) {
+            host.preventOpening();
+        }
+
+        outdatedNode.startProcess();
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        assertEquals(0, host.getFiles().getUsedBytes());
+    }
+
+    private DirectCall sendIncrement(int shardId, CounterApplication.Command command) {
+        return new DirectCall(
+                        test.cluster,
+                        INCREMENT,
+                        command,
+                        test.cluster.getRequests().createRequestId(INCREMENT))
+                .sendTo(test.cluster.getShard(shardId).findLeader());
+    }
+
+    /** Returns a partition of the general shard that follows the former owner of the isolated partition by shardOffset. */
+    private long findPartitionId(int shardOffset) {
+        int shardId = (test.getState().getOwner(HASH + 1).shardId() + shardOffset) % 3;
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> test.getState()
+                                .getOwner(CounterApplication.PARTITION.hashPartition(id))
+                                .shardId()
+                        == shardId)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns the dedicated shard, which is on the reserved nodes. */

@@ -1,8 +1,13 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.node.UnreadableReplicaPolicy;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.replication.CommitPoint;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.UnreadableFileException;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -77,9 +82,13 @@ final class RemovalChecker {
         }
         readInProgress = true;
         AtomicReference<@Nullable CommitPoint> result = new AtomicReference<>();
+        // A leader of release 0.4.0 also confirms a point after which it can have lost commits.
+        boolean acceptsLowerBound = host.getClusterVersion() >= ClusterVersions.V3
+                && environment.clock().getMonotonicNs() - lastResponseNs
+                        >= UnreadableReplicaPolicy.MIN_FAILURE_DURATION_NS;
         tasks.submitWork(
                 "read the commit point of shardId=" + shardId,
-                () -> result.set(CommitPoint.readStoredPoint(host.getReplicaFiles(shardId))),
+                () -> result.set(readStoredPoint(acceptsLowerBound)),
                 _ -> {
                     readInProgress = false;
                     CommitPoint point = result.get();
@@ -87,6 +96,22 @@ final class RemovalChecker {
                         onRead.accept(point);
                     }
                 });
+    }
+
+    /**
+     * Blocks. A lower bound suffices for unreadable files: all entries that the replica has acknowledged precede its committed
+     * removal, and a leader confirms a point only if its shard cannot have lost a later commit.
+     */
+    private CommitPoint readStoredPoint(boolean acceptsLowerBound) throws IOException {
+        FileSystem files = host.getReplicaFiles(shardId);
+        try {
+            return CommitPoint.readStoredPoint(files);
+        } catch (UnreadableFileException e) {
+            if (!acceptsLowerBound) {
+                throw e;
+            }
+            return CommitPoint.readVerifiedPoint(files);
+        }
     }
 
     private void handleReplicaResponse(boolean removed) {

@@ -137,8 +137,10 @@ final class ReplicaSupervisor {
         if (state.getVersion() <= marker.version() || isAssigned(marker)) {
             return;
         }
-        if (marker.kind() == MarkerKind.ARBITER) {
-            // It has no data, so it cannot be the last copy of another history.
+        ShardRecord shard = state.findShard(shardId);
+        if (marker.kind() == MarkerKind.ARBITER
+                || (shard != null && shard.replicas().isAbandonedAsUnused())) {
+            // An arbiter has no data, and other shards have committed all ranges of an unused shard.
             deleteReplica(marker);
         } else {
             deleteReplicaIfRemoved(marker);

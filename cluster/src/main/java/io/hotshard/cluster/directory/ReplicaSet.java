@@ -52,6 +52,14 @@ public record ReplicaSet(
         return phase == Phase.STABLE;
     }
 
+    /**
+     * Returns whether the shard was abandoned after the other shards had proved to own all hashes, which only
+     * SpareShardPolicy does by a change of replicas. A shard whose creation was abandoned has version 0.
+     */
+    public boolean isAbandonedAsUnused() {
+        return dataNodeIds.isEmpty() && isStable() && version > 0;
+    }
+
     private boolean isInitialized() {
         return phase != Phase.INITIAL && !dataNodeIds.isEmpty();
     }

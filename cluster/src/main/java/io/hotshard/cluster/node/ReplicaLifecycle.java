@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLifecycle {
     public static final int MAX_REOPEN_DELAY_MS = 5_000;
 
+    /** Starts the reason why a replica is closed if its last opening has failed. */
+    public static final String OPEN_FAILURE_PREFIX = "cannot be opened: ";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
     private static final int MIN_REOPEN_DELAY_MS = 100;
 
@@ -116,7 +119,7 @@ public final class ReplicaLifecycle {
         }
     }
 
-    /** Reopens the replica empty, if it is open and lacks the end of its checkpoint. See {@link AbandonedFiles}. */
+    /** Reopens the replica empty, if it is open and lacks its files or the end of its checkpoint. See {@link AbandonedFiles}. */
     public void abandonIncompleteReplica() {
         if (replica != null && replica.getStatus().replica().missingPosition() != null) {
             abandonsFilesAtOpening = true;
@@ -300,7 +303,7 @@ public final class ReplicaLifecycle {
     private void handleOpenFailure(Throwable cause, ShardEnvironment environment) {
         unreadablePolicy.recordOpening(cause, environment, clock.getMonotonicNs());
         String stopMessage = cause instanceof UnsupportedFormatException ? findStopMessage(cause) : null;
-        closedReason = stopMessage == null ? "cannot be opened: " + cause : stopMessage;
+        closedReason = stopMessage == null ? OPEN_FAILURE_PREFIX + cause : stopMessage;
         finishClose();
         if (stopMessage == null) {
             driver.reportFailure("shardId=" + shardId + " cannot be opened from " + driver.getFiles(), cause);

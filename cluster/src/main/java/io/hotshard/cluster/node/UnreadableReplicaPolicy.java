@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * Decides when to empty a replica that read errors keep from opening, so that it rejoins through its leader. That needs a
  * recent permit of the leader, because the errors can end, and the files can be the last copy of a commit.
  */
-final class UnreadableReplicaPolicy {
+public final class UnreadableReplicaPolicy {
     private static final int MIN_FAILURE_COUNT = 3;
     private static final int MIN_ELECTION_TIMEOUT_COUNT = 10;
 
     /** Outlasts a passing fault of shared storage, during which the leader could not read its own files for the rebuild. */
-    private static final long MIN_FAILURE_DURATION_NS = TimeUnit.SECONDS.toNanos(45);
+    public static final long MIN_FAILURE_DURATION_NS = TimeUnit.SECONDS.toNanos(45);
 
     private final int shardId;
     private final long electionTimeoutNs;

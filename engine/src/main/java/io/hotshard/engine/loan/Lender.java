@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The owner's side of loans. It grants the free rows of an acquire at once, as one loan. If the acquire can
- * wait, each other row goes to its oldest waiter, local or remote, when it is free. The owner never reclaims a row by itself, because the borrower may
+ * wait, each other row goes to its oldest waiter, local or remote, when it is free. The owner never reclaims a row from an existing shard, which may
  * have committed a change: it recalls its loans whenever either shard has a new leader.
  *
  * <p>A parked scan claims the start key of its table. No row of that table and partition is lent to a younger call
@@ -73,7 +73,7 @@ final class Lender {
     /** Collects rows until {@link #sendGrant}, which ends each operation that can lend one. */
     private @Nullable Loan unsentLoan;
 
-    /** The borrower of the row that {@link #applyEntry} applies. */
+    /** The borrower of the row that {@link #endRowLoans} applies. */
     private int returningShardId;
 
     private final Consumer<KeyView> changeRecorder = this::recordChange;
@@ -337,17 +337,38 @@ final class Lender {
             long lentRowMask = loan == null ? 0 : loan.rowMask;
             for (; hasEntry && returned.getLoanId() == loanId; hasEntry = returned.readNextEntry()) {
                 if (loan != null) {
-                    applyEntry(loan, returned);
+                    endRowLoans(loan, returned.getRowMask() & loan.rowMask, returned);
                 }
             }
             if (loan != null && loan.rowMask != lentRowMask) {
                 recordReturn(loan);
             }
         }
+        serveReturnedRows();
+        return !hasEntry;
+    }
+
+    /**
+     * Ends the loans to abandoned shards. The controller abandons a shard only once it has neither a range nor a loan. A request
+     * that was queued or in transit can still get a loan, but a shard without a range commits no change of a row.
+     */
+    void endLoansOfAbandonedShards() {
+        if (ownership.getAbandonedShardIds().stream().noneMatch(loanCountsByShardId::containsKey)) {
+            return;
+        }
+        for (Loan loan : new ArrayList<>(loansById.values())) {
+            if (ownership.isAbandonedShard(loan.borrowerShardId) && links.canDeliverMessages()) {
+                endRowLoans(loan, loan.rowMask, null);
+                recordReturn(loan);
+            }
+        }
+        serveReturnedRows();
+    }
+
+    private void serveReturnedRows() {
         returnedRows.forEach(this::serveWaiters);
         returnedRows.clear();
         sendGrant();
-        return !hasEntry;
     }
 
     /** A loan's rows often come back in several returns of one frame, which then share one change of its record. */
@@ -392,16 +413,18 @@ final class Lender {
         return true;
     }
 
-    /** Ignores the rows that were returned before. */
-    private void applyEntry(Loan loan, ReturnedRows returned) {
-        for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
+    /** rowMask must have only lent rows. returned has their changes, and is null if there are none. */
+    private void endRowLoans(Loan loan, long rowMask, @Nullable ReturnedRows returned) {
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             KeyInterval key = loan.keys.readKey(index, messageKey);
             if (lentPartitions.removeLentRow(key.partitionHash, loan.loanId)) {
                 links.closeBatchEarly();
             }
-            returningShardId = loan.borrowerShardId;
-            returned.applyChanges(key, effects, changeRecorder);
+            if (returned != null) {
+                returningShardId = loan.borrowerShardId;
+                returned.applyChanges(key, effects, changeRecorder);
+            }
             boolean isTracked = (loan.trackedRowMask & (1L << index)) != 0;
             if (key.isSingleKey()) {
                 epochs.markRowUncommitted(key);
@@ -417,7 +440,7 @@ final class Lender {
                 }
             }
         }
-        loan.rowMask &= ~returned.getRowMask();
+        loan.rowMask &= ~rowMask;
     }
 
     private void recordChange(KeyView key) {

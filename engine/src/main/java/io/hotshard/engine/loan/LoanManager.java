@@ -556,7 +556,13 @@ public final class LoanManager {
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);
         lender.getLentPartitions().runTimers(nowNs);
+        if (fences.isPending()) {
+            fences.cancelFences(ownership::isAbandonedShard);
+        }
         fences.runDeferredActions();
+        if (!fences.mustDefer()) {
+            lender.endLoansOfAbandonedShards();
+        }
         for (Reservation reservation : timedReservations) {
             reservation.checkExpiry(nowNs);
             reservation.isTimed = reservation.isWaitingForRows();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class Ownership {
     private boolean restoring;
     private boolean suspended;
     private Directory directory;
+    private List<Integer> abandonedShardIds;
 
     /** The shards of the claims. */
     private RangeMap localRanges;
@@ -52,6 +54,7 @@ public final class Ownership {
         this.table = table;
         this.resultEpochs = new ResultEpochs(table);
         this.directory = directory;
+        abandonedShardIds = listAbandonedShardIds();
         this.routes = directory.getRangeMap();
         this.recoveryEpoch = Terms.getRecoveryEpoch(term);
         recovering = ServingState.isRecovering(table.getRows(), term);
@@ -122,6 +125,7 @@ public final class Ownership {
 
     public void updateRoutes(Directory newDirectory) {
         directory = newDirectory;
+        abandonedShardIds = listAbandonedShardIds();
         routes = directory.getRangeMap();
     }
 
@@ -198,7 +202,18 @@ public final class Ownership {
         return directory.getRangeMap().getRangesOfShard(shardId);
     }
 
-    boolean isAbandonedShard(int otherShardId) {
+    public List<Integer> getAbandonedShardIds() {
+        return abandonedShardIds;
+    }
+
+    private List<Integer> listAbandonedShardIds() {
+        return IntStream.range(0, directory.getShardCount())
+                .filter(this::isAbandonedShard)
+                .boxed()
+                .toList();
+    }
+
+    public boolean isAbandonedShard(int otherShardId) {
         return otherShardId != Frames.NO_SHARD
                 && otherShardId < directory.getShardCount()
                 && !isKnownShard(otherShardId);

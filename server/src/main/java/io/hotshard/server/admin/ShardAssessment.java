@@ -4,6 +4,7 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.cluster.recovery.ReplicaSurvey;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -195,6 +196,19 @@ final class ShardAssessment {
             summary = summary.withProblem(
                     Health.WARNING, Verdict.FAILING_CALLS + calls.callCount() + " (" + calls.lastError() + ")");
         }
+        for (NodeStatus report : reportsByNodeId.values()) {
+            Optional<String> reason = report.findClosedReason(shardId)
+                    .filter(text -> text.startsWith(ReplicaLifecycle.OPEN_FAILURE_PREFIX));
+            if (reason.isPresent() && replicas.stream().noneMatch(replica -> replica.nodeId() == report.nodeId())) {
+                summary = summary.withProblem(
+                        Health.WARNING,
+                        "node " + report.nodeId()
+                                + " keeps a removed replica that may hold commits which the shard lacks ("
+                                + reason.get()
+                                + "); if this lasts, repair its disk, or move or delete its directory shard-"
+                                + shardId);
+            }
+        }
         for (ReplicaSummary replica : replicas.reversed()) {
             List<String> fileNames = findReplicaReport(replica.nodeId())
                     .map(ShardStatus::abandonedLogFiles)
@@ -203,7 +217,7 @@ final class ShardAssessment {
                 summary = summary.withProblem(
                         Health.WARNING,
                         "node " + replica.nodeId()
-                                + " has kept possibly committed log entries that the shard resumed without,"
+                                + " has kept possibly committed log entries that the shard may lack,"
                                 + " as " + fileNames + " in its directory shard-" + shardId
                                 + "; move or delete those files to end this warning");
             }

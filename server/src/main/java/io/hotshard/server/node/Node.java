@@ -238,7 +238,24 @@ public final class Node implements AutoCloseable {
     }
 
     public CompletableFuture<NodeStatus> collectStatus() {
-        List<ReplicaLifecycle> replicas = runtime.getReplicas();
+        return collectStatus(runtime.getReplicas());
+    }
+
+    /**
+     * Like {@link #collectStatus()}, but omits the replicas that the directory has removed from this node. They serve nothing,
+     * and stay until there is a proof for their deletion.
+     */
+    public CompletableFuture<NodeStatus> collectMemberStatus() {
+        ClusterState state = getClusterState();
+        return collectStatus(runtime.getReplicas().stream()
+                .filter(replica -> {
+                    ShardRecord shard = state.findShard(replica.getShardId());
+                    return shard == null || shard.replicas().listMemberNodeIds().contains(config.nodeId());
+                })
+                .toList());
+    }
+
+    private CompletableFuture<NodeStatus> collectStatus(List<ReplicaLifecycle> replicas) {
         List<CompletableFuture<ShardStatus>> reports = replicas.stream()
                 .map(replica -> submitAction(replica, ShardReplica::getStatus))
                 .toList();

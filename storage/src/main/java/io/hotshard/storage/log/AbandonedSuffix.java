@@ -19,7 +19,7 @@ record AbandonedSuffix(long firstIndex, LogPosition lastPosition, List<Disk.Task
     /** Bounds all of a replica's files together. A file also takes at most a sixteenth of the usable disk space. */
     static final int MAX_TOTAL_BYTES = 64 << 20;
 
-    static final String FILE_NAME_PREFIX = "abandoned-log-";
+    static final String FILE_NAME_PREFIX = LogListing.ABANDONED_NAME_PREFIX + "log-";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AbandonedSuffix.class);
     private static final byte FORMAT_VERSION = 1;
@@ -49,7 +49,7 @@ record AbandonedSuffix(long firstIndex, LogPosition lastPosition, List<Disk.Task
 
     private static long computeMaxFileBytes(FileSystem files) throws IOException {
         long remainingBytes = MAX_TOTAL_BYTES;
-        for (String name : LogListing.readFrom(files).abandonedSuffixNames()) {
+        for (String name : LogListing.readFrom(files).listAbandonedSuffixNames()) {
             try (OpenFile file = files.openFile(name)) {
                 remainingBytes -= file.getSize();
             }
