@@ -7,7 +7,7 @@ timed out. `status` was healthy, and no restart or recovery helped.
 
 **Cause.** The controller abandons a spare shard that has no loan, but a queued request is no loan. The owner later granted that request, and nothing ended the loan.
 
-**Fix.** An owner ends its loans to the shards that the directory shows as abandoned, and cancels its fences for them. Such a loan started after the shard had lost its last range, so the shard has
+**Fix.** A serving owner ends its loans to the shards that have neither replicas nor ranges in the directory, and cancels its fences for them. Such a loan started after the shard had lost its last range, so the shard has
 committed no change of its rows. Counting queued requests would instead have blocked the removal and then lent the row to a dead shard. Refusing the grant would miss an owner with an outdated directory,
 and the loans that 0.4.0 has stored.
 

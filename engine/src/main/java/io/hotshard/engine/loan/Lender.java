@@ -352,12 +352,12 @@ final class Lender {
      * Ends the loans to abandoned shards. The controller abandons a shard only once it has neither a range nor a loan. A request
      * that was queued or in transit can still get a loan, but a shard without a range commits no change of a row.
      */
-    void endLoansOfAbandonedShards() {
-        if (ownership.getAbandonedShardIds().stream().noneMatch(loanCountsByShardId::containsKey)) {
+    void endLoansOfAbandonedShards(List<Integer> shardIds) {
+        if (shardIds.stream().noneMatch(loanCountsByShardId::containsKey)) {
             return;
         }
         for (Loan loan : new ArrayList<>(loansById.values())) {
-            if (ownership.isAbandonedShard(loan.borrowerShardId) && links.canDeliverMessages()) {
+            if (shardIds.contains(loan.borrowerShardId) && links.canDeliverMessages()) {
                 endRowLoans(loan, loan.rowMask, null);
                 recordReturn(loan);
             }

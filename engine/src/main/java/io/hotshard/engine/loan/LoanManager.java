@@ -14,6 +14,7 @@ import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.move.ServingState;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
@@ -556,13 +557,8 @@ public final class LoanManager {
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);
         lender.getLentPartitions().runTimers(nowNs);
-        if (fences.isPending()) {
-            fences.cancelFences(ownership::isAbandonedShard);
-        }
+        releaseAbandonedBorrowers();
         fences.runDeferredActions();
-        if (!fences.mustDefer()) {
-            lender.endLoansOfAbandonedShards();
-        }
         for (Reservation reservation : timedReservations) {
             reservation.checkExpiry(nowNs);
             reservation.isTimed = reservation.isWaitingForRows();
@@ -573,6 +569,18 @@ public final class LoanManager {
         }
         timedReservations.removeIf(reservation -> !reservation.isTimed);
         borrower.memory.releaseYoungestRows(timedReservations);
+    }
+
+    /** A shard that is suspended or recovering can have lost the returns of those borrowers, and so waits for its operator. */
+    private void releaseAbandonedBorrowers() {
+        List<Integer> shardIds = ownership.getUnusedShardIds();
+        if (shardIds.isEmpty() || ownership.getServingState() != ServingState.SERVING) {
+            return;
+        }
+        fences.cancelFences(shardIds::contains);
+        if (!fences.mustDefer()) {
+            lender.endLoansOfAbandonedShards(shardIds);
+        }
     }
 
     public EarlyGrantStatus getEarlyGrantStatus() {

@@ -37,7 +37,7 @@ public final class Ownership {
     private boolean restoring;
     private boolean suspended;
     private Directory directory;
-    private List<Integer> abandonedShardIds;
+    private List<Integer> unusedShardIds;
 
     /** The shards of the claims. */
     private RangeMap localRanges;
@@ -54,7 +54,7 @@ public final class Ownership {
         this.table = table;
         this.resultEpochs = new ResultEpochs(table);
         this.directory = directory;
-        abandonedShardIds = listAbandonedShardIds();
+        unusedShardIds = listUnusedShardIds();
         this.routes = directory.getRangeMap();
         this.recoveryEpoch = Terms.getRecoveryEpoch(term);
         recovering = ServingState.isRecovering(table.getRows(), term);
@@ -125,7 +125,7 @@ public final class Ownership {
 
     public void updateRoutes(Directory newDirectory) {
         directory = newDirectory;
-        abandonedShardIds = listAbandonedShardIds();
+        unusedShardIds = listUnusedShardIds();
         routes = directory.getRangeMap();
     }
 
@@ -202,18 +202,23 @@ public final class Ownership {
         return directory.getRangeMap().getRangesOfShard(shardId);
     }
 
-    public List<Integer> getAbandonedShardIds() {
-        return abandonedShardIds;
+    /** Returns the abandoned shards to which the directory assigns no range. */
+    public List<Integer> getUnusedShardIds() {
+        return unusedShardIds;
     }
 
-    private List<Integer> listAbandonedShardIds() {
+    private List<Integer> listUnusedShardIds() {
         return IntStream.range(0, directory.getShardCount())
-                .filter(this::isAbandonedShard)
+                .filter(otherShardId -> isAbandonedShard(otherShardId)
+                        && directory
+                                .getRangeMap()
+                                .getRangesOfShard(otherShardId)
+                                .isEmpty())
                 .boxed()
                 .toList();
     }
 
-    public boolean isAbandonedShard(int otherShardId) {
+    boolean isAbandonedShard(int otherShardId) {
         return otherShardId != Frames.NO_SHARD
                 && otherShardId < directory.getShardCount()
                 && !isKnownShard(otherShardId);
