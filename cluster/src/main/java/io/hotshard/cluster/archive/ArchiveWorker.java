@@ -13,6 +13,7 @@ import io.hotshard.cluster.backup.ShardClient;
 import io.hotshard.cluster.backup.SourceSelector;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.PausedFunctions;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RateLimitedLog;
@@ -86,6 +87,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private volatile boolean needsDatedState;
     private volatile @Nullable DatedState datedState;
     private volatile long archivedTimeMs;
+    private volatile long pauseRevision;
 
     /** Until then, another worker can be active. */
     private volatile boolean hasWritten;
@@ -133,6 +135,7 @@ public final class ArchiveWorker implements AutoCloseable {
         boolean isBehind = fetchEntries();
         bases.listRequests().forEach(this::acceptBase);
         applications.archiveApplication(listAllTails(), sequence);
+        recordLoggedPauses();
         writeObject();
         return isBehind;
     }
@@ -222,11 +225,26 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     /** The state of logClient must have been read after the shards' time earliestMs. */
-    private void recordPauses(long earliestMs) {
+    private synchronized void recordPauses(long earliestMs) {
+        ClusterState state = logClient.getState();
         pauses.recordReading(
-                PausedFunctions.readNames(logClient.getState()),
+                PausedFunctions.readNames(state),
                 earliestMs,
                 resources.wallTimeMs().getAsLong());
+        SettingRecord setting = state.findSetting(PausedFunctions.SETTING_NAME);
+        pauseRevision = setting == null ? 0 : setting.version();
+    }
+
+    /** Gives a pause to the same object as the entries that follow it. A failure must not delay those. */
+    private void recordLoggedPauses() {
+        if (tailsByShardId.values().stream().anyMatch(tail -> tail.readPauseRevision() > pauseRevision)) {
+            try {
+                logClient.refreshState();
+                recordPauses(archivedTimeMs);
+            } catch (IOException e) {
+                LOGGER.warn("The paused functions are unknown: {}", e.getMessage());
+            }
+        }
     }
 
     private long computeArchivedTimeMs() {
