@@ -58,6 +58,9 @@ final class SpareShardRemovalTest {
     /** Unless it is null, a worker gets it from every poll. */
     private ClusterState outdatedState;
 
+    /** Unless it is null, the directory's leader gives it to a worker. */
+    private ClusterState restoredState;
+
     private int unreachableShardId = -1;
 
     /** The metric's value in a worker's last request to shard 0. */
@@ -181,6 +184,35 @@ final class SpareShardRemovalTest {
 
             assertFalse(isListed(reusedMs + 500));
             assertRestoresCounter(abandonedMs);
+        }
+    }
+
+    @Test
+    void continuesAfterTheLossOfAShardWhoseUseOnlyOtherSlicesHaveRecorded() throws IOException {
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        ClusterState copiedState = test.getState();
+        archive = new SimulatedArchive(test.cluster, 4, new SplittableRandom(1));
+        try (ArchiveWorker first = startWorker(new Slice(0, 4));
+                ArchiveWorker second = startWorker(new Slice(1, 4));
+                ArchiveWorker third = startWorker(new Slice(2, 4));
+                ArchiveWorker idle = startWorker(new Slice(3, 4))) {
+            List<ArchiveWorker> workers = List.of(first, second, third, idle);
+            for (ArchiveWorker worker : workers) {
+                runWorkerRounds(worker, 3);
+            }
+            endIsolation(isolateOnReservedNodes());
+            outdatedState = copiedState;
+            restoredState = copiedState;
+
+            long timeMs = 0;
+            for (int passCount = 0; passCount < 6; passCount++) {
+                timeMs = test.events.getWallTimeMs() - 4_000;
+                for (ArchiveWorker worker : workers) {
+                    runWorkerRounds(worker, 2);
+                }
+            }
+
+            assertTrue(isListed(timeMs), archive.readStatus().toString());
         }
     }
 
@@ -358,6 +390,10 @@ final class SpareShardRemovalTest {
     }
 
     private ArchiveWorker startWorker() throws IOException {
+        return startWorker(Slice.ALL);
+    }
+
+    private ArchiveWorker startWorker(Slice slice) throws IOException {
         BackupEnvironment environment = MethodWrapper.wrapMethod(
                 BackupEnvironment.class,
                 new ScriptedCommand(test.cluster, (_, shardId, request) -> {
@@ -371,8 +407,12 @@ final class SpareShardRemovalTest {
                 "fetchState",
                 (_, call) -> outdatedState != null ? outdatedState : call.call());
         return archive.startWorker(
-                environment,
-                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
+                MethodWrapper.wrapMethod(
+                        BackupEnvironment.class,
+                        environment,
+                        "fetchConfirmedState",
+                        (_, call) -> restoredState != null ? restoredState : call.call()),
+                ArchiveOptions.createDefault(slice, Long.MAX_VALUE),
                 () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
     }
 

@@ -80,6 +80,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private final Backfills backfills;
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
+    private final SliceUseReader otherSlices;
     private final StreamWriter writer;
     private final ApplicationArchiver applications;
     private final PauseHistory pauses;
@@ -117,6 +118,7 @@ public final class ArchiveWorker implements AutoCloseable {
         StreamCatalog storedCatalog = head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog();
         catalog = new CatalogEditor(storedCatalog);
         backfills = new Backfills(catalog);
+        otherSlices = new SliceUseReader(archive, options.slice(), catalog);
         applications = new ApplicationArchiver(stream, catalog, damage, writer, resources);
         if (head != null) {
             resumeChains(head);
@@ -175,13 +177,14 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     /**
-     * Searches a few stored objects for damage, which {@link #archiveLog} then repairs with a new base or application. Throws
-     * DamagedObjectException only if the store no longer has this archive.
+     * Searches a few stored objects for damage, which {@link #archiveLog} then repairs with a new base or application, and
+     * another slice for uses of this one's shards. Throws DamagedObjectException only if the store no longer has this archive.
      */
     public void verifyObjects() throws IOException {
         archive.requireDescriptor();
         if (hasWritten) {
             scrubber.runStep();
+            otherSlices.runStep(resources.baseEnvironment().getMonotonicNs());
         }
     }
 

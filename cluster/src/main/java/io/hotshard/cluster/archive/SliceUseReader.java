@@ -1,0 +1,41 @@
+package io.hotshard.cluster.archive;
+
+import io.hotshard.protocol.Slice;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Tells a worker the first uses of its shards that only other slices have recorded, since a time needs a shard whichever slice
+ * has recorded its use. One thread at a time.
+ */
+final class SliceUseReader {
+    private static final long READ_INTERVAL_NS = 2_000_000_000L;
+
+    private final Archive archive;
+    private final Slice slice;
+    private final CatalogEditor catalog;
+    private long readCount;
+    private long lastReadNs;
+
+    SliceUseReader(Archive archive, Slice slice, CatalogEditor catalog) {
+        this.archive = archive;
+        this.slice = slice;
+        this.catalog = catalog;
+    }
+
+    /** Reads the catalog of the next other slice, if that is due. */
+    void runStep(long nowNs) throws IOException {
+        if (slice.count() == 1 || (readCount > 0 && nowNs - lastReadNs < READ_INTERVAL_NS)) {
+            return;
+        }
+        lastReadNs = nowNs;
+        int indexOffset = 1 + Math.floorMod(readCount++, slice.count() - 1);
+        ArchiveStream stream = archive.getStream((slice.index() + indexOffset) % slice.count());
+        ArchiveStream.Head head = stream.findIntactHead(new ObjectDamage(stream));
+        if (head != null) {
+            head.catalog().firstUses().stream()
+                    .filter(use -> use.key() % slice.count() == slice.index())
+                    .forEach(use -> catalog.recordUses(List.of((int) use.key()), use.timeMs()));
+        }
+    }
+}
