@@ -28,6 +28,11 @@ final class SimulatedConnection implements Connector.Connection {
 
     private final ClientConnection nodeSide = new ClientConnection() {
         @Override
+        public long getLastRevocationNs() {
+            return node.getRuntime().getDispatcher().getLastRevocationNs();
+        }
+
+        @Override
         public void sendFrame(byte[] frame) {
             events.addToDigest(frame);
             if (!closedByNode) {

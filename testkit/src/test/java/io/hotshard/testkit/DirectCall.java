@@ -29,6 +29,7 @@ final class DirectCall implements ClientConnection {
     private @Nullable CallError error;
     private HistoryPosition replyPosition = HistoryPosition.NONE;
     private HistoryPosition seenPosition = HistoryPosition.NONE;
+    private long lastRevocationNs = Long.MIN_VALUE;
 
     DirectCall(
             SimulatedCluster cluster,
@@ -51,8 +52,30 @@ final class DirectCall implements ClientConnection {
         return sendTo(host, CallFlags.CANCEL);
     }
 
+    /** Sends a new attempt as from the thread of a socket, which need not be that of the replica. */
+    DirectCall sendThroughDispatcher(ReplicaHost host) {
+        DirectCall attempt = copyTo(cluster);
+        host.getNode().getRuntime().getDispatcher().receiveClientFrame(attempt, encodeFrame(host, CallFlags.NONE));
+        return attempt;
+    }
+
+    /** Reports on this attempt's connection that the node of host has just learned of a revocation. */
+    void recordRevocation(ReplicaHost host) {
+        lastRevocationNs = host.getNode().getMonotonicNs();
+    }
+
+    @Override
+    public long getLastRevocationNs() {
+        return lastRevocationNs;
+    }
+
     private DirectCall sendTo(ReplicaHost host, int flags) {
-        DirectCall attempt = new DirectCall(cluster, function, command, requestId);
+        DirectCall attempt = copyTo(cluster);
+        host.deliverInput(replica -> replica.receiveClientFrame(attempt, encodeFrame(host, flags)));
+        return attempt;
+    }
+
+    private byte[] encodeFrame(ReplicaHost host, int flags) {
         ByteWriter arguments = new ByteWriter();
         function.getArgumentCodec().encode(command, arguments);
         ByteWriter frame = new ByteWriter();
@@ -69,8 +92,7 @@ final class DirectCall implements ClientConnection {
         PositionRuns positions = new PositionRuns();
         positions.addCall(seenPosition);
         positions.finishFrame(frame);
-        host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
-        return attempt;
+        return frame.toByteArray();
     }
 
     /** Sends a new attempt with the position of this one's reply. */

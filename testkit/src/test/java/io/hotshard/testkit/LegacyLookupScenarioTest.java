@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.RequestIdentityTest.assertError;
 import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
@@ -16,6 +17,7 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.FunctionCall;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.TallyApplication.Entry;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +83,23 @@ final class LegacyLookupScenarioTest extends LegacyResults {
     @Test
     void cancelsAttemptThatAwaitsItsLookupBeforeItsHomeRecord() {
         assertCancelsAttemptDuringLookup(TallyApplication.createCatalog(1));
+    }
+
+    @Test
+    void repeatsAttemptThatAwaitedItsLookupDuringRevocation() {
+        upgradeTo(DECLARED);
+        Supplier<CallOutcome<Tally>> attempt = cluster.submitEntry(5, requestId);
+        awaitLookup();
+        cluster.cluster
+                .getNodes()
+                .forEach(node -> node.getRuntime().getDispatcher().recordRevocation(node.getMonotonicNs()));
+        cluster.cluster.runFor(TimeUnit.NANOSECONDS.toMillis(ClientConnection.REVOCATION_GRACE_NS));
+        pendingLookups.remove().accept(new byte[0]);
+
+        // The client's token is valid, so it sends another attempt.
+        awaitLookup();
+        assertEquals(List.of(), cluster.exportTallies());
+        assertTrue(finishLookup(attempt, new byte[0]).requireResult().isOk());
     }
 
     private void assertCancelsAttemptDuringLookup(Catalog catalog) {

@@ -108,6 +108,8 @@ public final class BackupService {
     private void handleRequest(BackupMessage request, Consumer<BackupMessage> onReply, long nowNs) {
         switch (request) {
             case GetLoad _ -> onReply.accept(describeLoad());
+            // A restored node can have outdated tokens until it reaches a leader.
+            case OpenSession _ when describeLoad() instanceof Refusal refusal -> onReply.accept(refusal);
             case OpenSession open -> {
                 closeSession(open.sessionId());
                 renewLease(open.sessionId(), new BackupSession(replica, log, store), nowNs);

@@ -145,16 +145,26 @@ public final class FrameRouter {
         if (route.replica().getDriver().isCurrentThread()) {
             deliverClientInput(route.replica(), connection, frame, input);
         } else if (route.clientFrames().tryChargeFrame(frame)) {
+            long revocationNs = connection.getLastRevocationNs();
             route.replica().getDriver().executeBeforePoll(() -> {
                 route.clientFrames().releaseFrame(frame);
-                deliverClientInput(route.replica(), connection, frame, input);
+                if (Frames.getType(frame) == FrameType.CALLS && connection.getLastRevocationNs() != revocationNs) {
+                    // The shard would date the calls' arrival after the revocation.
+                    refuseAsOverloaded(connection, frame, ClientConnection.REVOCATION_MESSAGE);
+                } else {
+                    deliverClientInput(route.replica(), connection, frame, input);
+                }
             });
         } else {
             String message = route.clientFrames().getQueuedBytes() + " bytes of calls wait for the shard's thread";
-            CallError error = new CallError(
-                    ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, OVERLOAD_RETRY_DELAY_MS, Frames.NO_NODE, 0);
-            connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
+            refuseAsOverloaded(connection, frame, message);
         }
+    }
+
+    private static void refuseAsOverloaded(ClientConnection connection, byte[] frame, String message) {
+        CallError error = new CallError(
+                ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, OVERLOAD_RETRY_DELAY_MS, Frames.NO_NODE, 0);
+        connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
     }
 
     /** Delivers frame inline if this is the thread of its replica. source is the connection that has received it. */

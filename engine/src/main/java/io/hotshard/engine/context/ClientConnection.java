@@ -7,6 +7,8 @@ public interface ClientConnection extends StreamConnection {
     /** A revocation refuses no call that has waited less than this, and is confirmed only after this time. */
     long REVOCATION_GRACE_NS = 250_000_000;
 
+    String REVOCATION_MESSAGE = "a token was revoked while the call waited, so the call must be sent again";
+
     /** Returns the monotonic time at which this node last learned that a token is revoked. */
     default long getLastRevocationNs() {
         return Long.MIN_VALUE;

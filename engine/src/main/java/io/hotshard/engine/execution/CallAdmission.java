@@ -6,9 +6,11 @@ import io.hotshard.api.Outcome;
 import io.hotshard.engine.call.CallState;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import java.util.function.Supplier;
@@ -26,7 +28,9 @@ final class CallAdmission {
     private final RequestDeduplicator requests;
     private final CallDecoder decoder;
     private final ParkedCalls parkedCalls;
+    private final ClientCallParker parker;
     private final ClientCallRunner runner;
+    private final Clock clock;
 
     private Catalog catalog;
 
@@ -38,14 +42,18 @@ final class CallAdmission {
             RequestDeduplicator requests,
             CallDecoder decoder,
             ParkedCalls parkedCalls,
-            ClientCallRunner runner) {
+            ClientCallParker parker,
+            ClientCallRunner runner,
+            Clock clock) {
         this.directory = directory;
         this.ownership = ownership;
         this.homes = homes;
         this.requests = requests;
         this.decoder = decoder;
         this.parkedCalls = parkedCalls;
+        this.parker = parker;
         this.runner = runner;
+        this.clock = clock;
         this.catalog = catalog;
     }
 
@@ -161,10 +169,19 @@ final class CallAdmission {
         }
     }
 
+    /** Every execution passes here, whichever queue, lookup or loan the call has waited for. */
     private void executeCall(ClientCall call) {
-        if (!runner.tryExecuteCall(call)) {
+        if (hasWaitedAcrossRevocation(call)) {
+            // A shard does not know the token of a call. Only a caller whose token is valid can send it again.
+            parker.refuseCall(call, ClientConnection.REVOCATION_MESSAGE);
+        } else if (!runner.tryExecuteCall(call)) {
             restartCall(call);
         }
+    }
+
+    private boolean hasWaitedAcrossRevocation(ClientCall call) {
+        return call.arrivalNs <= call.connection.getLastRevocationNs()
+                && clock.getMonotonicNs() - call.arrivalNs >= ClientConnection.REVOCATION_GRACE_NS;
     }
 
     /** Replaces call with a new one for each of its callers, as if they had just arrived. */

@@ -6,7 +6,6 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.call.ExecutorCall;
 import io.hotshard.engine.call.ExportPageCall;
-import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
@@ -96,12 +95,6 @@ final class CallResumer {
         if (call.getState() == CallState.ENDED_AFTER_WAIT) {
             // A cancellation ended the call during its wait, when its rows could not be released.
             parkedCalls.removeCall(call);
-            return;
-        }
-        if (nowNs - call.arrivalNs >= ClientConnection.REVOCATION_GRACE_NS
-                && call.arrivalNs <= call.connection.getLastRevocationNs()) {
-            // A shard does not know the token of a call. Only a caller whose token is valid can send it again.
-            parker.refuseCall(call, "a token was revoked while the call waited, so the call must be sent again");
             return;
         }
         if (admission.readmitIfStale(call)) {

@@ -109,8 +109,17 @@ public final class Executor {
         AccessPredictor predictor = new AccessPredictor(catalog, metadata::getLastId);
         this.clientCalls = new ClientCallRunner(
                 idDependentKeys, predictor, requests, decoder, homes, transaction, writeApplier, parkedCalls, parker);
-        this.admission =
-                new CallAdmission(catalog, directory, ownership, homes, requests, decoder, parkedCalls, clientCalls);
+        this.admission = new CallAdmission(
+                catalog,
+                directory,
+                ownership,
+                homes,
+                requests,
+                decoder,
+                parkedCalls,
+                parker,
+                clientCalls,
+                context.clock());
         this.intake = new CallIntake(context, decoder, requests, prefetcher, admission, transaction, statistics);
         this.dueCalls = new DueCallExecutor(
                 idDependentKeys,
