@@ -12,7 +12,7 @@ The same sharing had more forms. A call without a token took one of `maxClientCo
 
 ## Fix
 - Calls, operators and connections without a token have separate limits for requests in progress and for unread responses (`RequestClass`, `HttpMemory`).
-- The decoder stays at most one request ahead, and waiting or incomplete input is charged (`GatedRequestDecoder`). A connection that grows beyond the limit closes; one with a plain probe is exempt.
+- The decoder stays at most one request ahead, and waiting or incomplete input is charged (`GatedRequestDecoder`). Beyond the limit, [the oldest holders close](incomplete-heads.md); a plain probe is exempt.
 - Concurrent scrapes and probes share one result. Each public path has a limit of requests in progress.
 - Open connections without a token share 2,500 requests or 50 MB a second, and have small send buffers (`AnonymousRateLimit`). With memory limits alone, 2,000 connections that pipelined scrapes still made calls time out.
 - Connections without a token displace each other before they displace an operator's.

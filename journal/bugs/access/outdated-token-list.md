@@ -35,7 +35,12 @@ No stored format changes. Release 0.4.0 ignores the field of `HELLO`, and gets n
 A revocation or the end of a rotation takes 250 ms longer. It makes forwarding clients reconnect, and relayed calls and undecided commands are sent again. Each HTTP request allocates two more small objects.
 
 ## What remains
-A node that reaches no current node cannot know of a revocation. With a revoked token it serves its own status, nodes and jar, and runs the local steps of `recover`. It cannot tell that it is not a cluster's last survivor, which must accept those.
+A node that reaches no current node cannot know of a revocation. With a revoked token it serves its own status, nodes and jar, and runs the local steps of `recover`. It also stores the parts of a jar, which take effect only with a deploy.
+
+No fix keeps `recover` working. Take two runs that agree until a node's copy is made. In the first, a token is revoked, and the node is restored and cut off. In the second, nothing is revoked, the node is restored,
+and all others are destroyed. The node has the same files and input in both, so it answers alike, and in the second it must let that token survey and recover it.
+`OutdatedTokenListTest.refusesRevokedTokenOnLocalRoutesOfRestoredNodeThatIsCutOff` is expected to fail.
+
 A call that has already executed still commits.
 
 ## Tests

@@ -70,14 +70,14 @@ final class AccessTest {
             FrameType.CALLS, FrameType.RELAY, FrameType.DIRECTORY_REQUEST, FrameType.EXPORT, FrameType.CHANGES);
     private static final String PUBLIC_ROUTES =
             "(GET|HEAD) (/metrics|/health(/live|/ready)?|/console(/|/[a-z-]+\\.(css|js|svg))?)";
-    /** The routes that each scope other than admin can use, besides the public ones and /v1/nodes. */
+    /** The routes that each scope can use, besides the public ones and /v1/nodes. */
     private static final Map<Scope, String> ROUTES_BY_SCOPE = Map.of(
             Scope.MONITOR, "GET /v1/(console/snapshot|admin/(status|verdict|cluster-state))",
             Scope.READ, "POST /v1/functions/?|GET /v1/(openapi\\.json|watch/)",
             Scope.WRITE, "POST /v1/functions/?|GET /v1/(openapi\\.json|watch/|console/snapshot)",
             Scope.EXPORT,
                     "POST /v1/admin/(changes|backup/)|GET /v1/admin/(status|verdict|cluster-state|application/(parts/|activated-history))",
-            Scope.ADMIN, ".*");
+            Scope.ADMIN, "(?!POST /v1/admin/application/quarantines).*");
 
     private static final Map<Scope, String> secretsByScope = new EnumMap<>(Scope.class);
     private static String depositSecret;

@@ -1,6 +1,7 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -22,6 +23,7 @@ import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.server.access.Scope;
+import io.hotshard.server.access.TokenList;
 import io.hotshard.server.access.TokenManager;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
@@ -30,8 +32,10 @@ import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.TransferFundsRequest;
+import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -43,12 +47,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A revoked token has no effect through a node that has an outdated token list, nor through a request that is held. */
 final class OutdatedTokenListTest {
     private static final int UNKNOWN_NODE_ID = 7;
-    /** That of the list after one creation and one revocation. */
-    private static final long REVOCATION_VERSION = 2;
 
     @TempDir
     private Path directory;
@@ -60,13 +64,43 @@ final class OutdatedTokenListTest {
     private String secret;
 
     @Test
+    @ExpectedToFail(
+            value = "A node that reaches no current node cannot know of the revocation",
+            withExceptions = AssertionFailedError.class)
+    void refusesRevokedTokenOnLocalRoutesOfRestoredNodeThatIsCutOff() throws IOException {
+        startOutdatedNodeAlone();
+
+        assertFalse(createRevokedClient()
+                .sendGet(cluster.file.getNode(0), AdminPaths.CLUSTER_STATE)
+                .isOk());
+    }
+
+    @Test
+    void closesConnectionThatPresentedRevokedTokenOnlyOnPublicRoute() throws IOException {
+        startCluster(1, 1);
+        URI url = URI.create(cluster.file.getNode(0).httpUrl());
+        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+            BufferedReader responses =
+                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            byte[] request = ("HEAD /health/live HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + secret
+                            + "\r\n\r\n")
+                    .getBytes(StandardCharsets.UTF_8);
+            for (boolean isRevoked : List.of(false, true)) {
+                if (isRevoked) {
+                    tokens.revokeToken("leaked");
+                }
+                socket.getOutputStream().write(request);
+                List<String> head =
+                        responses.lines().takeWhile(line -> !line.isEmpty()).toList();
+                assertEquals(isRevoked, head.contains("connection: close"), head.toString());
+            }
+        }
+    }
+
+    @Test
     void cancelsRequestsThatRestoredNodeHasAccepted() throws IOException {
-        startCluster(3, 3);
-        byte[] outdatedState = Files.readAllBytes(getStateFile(0));
-        assertEquals(List.of(), tokens.revokeToken("leaked"));
-        cluster.close();
-        Files.write(getStateFile(0), outdatedState);
-        cluster.startNode(0);
+        startOutdatedNodeAlone();
 
         try (Socket call = sendPost("/v1/functions/depositFunds", "{\"fanId\": 1, \"amountCents\": 5}");
                 Socket command = sendPost(AdminPaths.COMMANDS + "Isolate", "{\"partition\": \"event:7\"}");
@@ -91,14 +125,15 @@ final class OutdatedTokenListTest {
     @Test
     void refusesClientOfNodeWithOutdatedList() throws IOException {
         startCluster(1, 1);
-        try (FrameSocket forwarder = connectForwarder(REVOCATION_VERSION - 1)) {
+        long outdatedVersion = readListVersion();
+        try (FrameSocket forwarder = connectForwarder(outdatedVersion)) {
             assertEquals(FrameType.DIRECTORY, Frames.getType(forwarder.receiveFrame()));
             tokens.revokeToken("leaked");
             assertThrows(EOFException.class, forwarder::receiveFrame);
         }
-        try (FrameSocket outdated = connectForwarder(REVOCATION_VERSION - 1);
-                FrameSocket current = connectForwarder(REVOCATION_VERSION)) {
-            outdated.assertClosedWithError(ErrorCode.UNAVAILABLE, "tokenListVersion=1");
+        try (FrameSocket outdated = connectForwarder(outdatedVersion);
+                FrameSocket current = connectForwarder(readListVersion())) {
+            outdated.assertClosedWithError(ErrorCode.UNAVAILABLE, "tokenListVersion=" + outdatedVersion);
             assertEquals(FrameType.DIRECTORY, Frames.getType(current.receiveFrame()));
         }
     }
@@ -116,7 +151,7 @@ final class OutdatedTokenListTest {
 
             ByteWriter announcement = new ByteWriter();
             Frames.writeHeader(announcement, FrameType.TOKEN_LIST, Frames.NO_SHARD);
-            announcement.writeLong(REVOCATION_VERSION);
+            announcement.writeLong(readListVersion());
             peer.sendFrame(announcement.toByteArray());
             sendPeerRequests(peer, 20, "current");
             ClusterState state =
@@ -176,6 +211,27 @@ final class OutdatedTokenListTest {
         cluster.fundWallets();
         tokens = new TokenManager(cluster.file);
         secret = tokens.createToken("leaked", Scope.ADMIN, List.of(), List.of()).secret();
+    }
+
+    private long readListVersion() throws IOException {
+        return cluster.admin
+                .getClusterState()
+                .findSetting(TokenList.SETTING_NAME)
+                .version();
+    }
+
+    /** Revokes the token, and then starts only node 0, with its earlier state. */
+    private void startOutdatedNodeAlone() throws IOException {
+        startCluster(3, 3);
+        byte[] outdatedState = Files.readAllBytes(getStateFile(0));
+        assertEquals(List.of(), tokens.revokeToken("leaked"));
+        cluster.close();
+        Files.write(getStateFile(0), outdatedState);
+        cluster.startNode(0);
+    }
+
+    private NodeHttpClient createRevokedClient() {
+        return new NodeHttpClient(cluster.file, secret, TestCluster.TIMEOUT);
     }
 
     private Path getStateFile(int nodeId) {

@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.RestorableCluster.getPartition;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -39,13 +40,34 @@ final class DirectoryRecoveryTest {
         restoreInitialNodes(backup);
         assertEquals("", test.runCommand(new Command.PutSetting("example", new byte[1], 0)));
         assertTrue(test.cluster.getNodes().getFirst().getState().getVersion() > lostVersion);
+        long settingVersion = test.getState().findSetting("example").version();
         startAddedNodes();
         test.recoverUntilSettled();
 
         test.checkUniqueVersions();
         assertEquals(ADDED_NODE_IDS, getOwner(0).getDataNodeIds());
-        assertEquals(1, test.getState().findSetting("example").version());
+        assertEquals(settingVersion, test.getState().findSetting("example").version());
         assertEquals(2, test.incrementCounter(0, 0));
+    }
+
+    @Test
+    void keepsSettingThatWasChangedAfterRestoreWhenLostChangesReturn() {
+        addReservedNodes();
+        List<DiskImage> backup = test.copyDisks();
+        for (byte value = 1; value <= 3; value++) {
+            assertEquals(
+                    "",
+                    test.runCommand(
+                            new Command.PutSetting("example", new byte[] {value}, Command.PutSetting.ANY_VERSION)));
+        }
+
+        restoreInitialNodes(backup);
+        byte[] expectedValue = {4};
+        assertEquals("", test.runCommand(new Command.PutSetting("example", expectedValue, 0)));
+        startAddedNodes();
+        test.recoverUntilSettled();
+
+        assertArrayEquals(expectedValue, test.getState().findSetting("example").value());
     }
 
     @Test

@@ -1,12 +1,15 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.FinalizedVersion;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.cluster.directory.Versions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
@@ -59,8 +62,19 @@ public final class Plan {
                     + SettingRecord.MAX_TOTAL_BYTES);
         }
         if (current == null || !Arrays.equals(current.value(), value)) {
-            putSetting(new SettingRecord(name, current == null ? 1 : current.version() + 1, value, false));
+            putSetting(new SettingRecord(name, getNextSettingVersion(name, current), value, false));
         }
+    }
+
+    /**
+     * The higher version wins when a node returns with a lost history, so the first change in an epoch skips to that epoch.
+     * A deployment has its own revisions, and a lost cluster version must not be undone.
+     */
+    private long getNextSettingVersion(String name, @Nullable SettingRecord current) {
+        long nextVersion = current == null ? 1 : current.version() + 1;
+        return name.equals(Deployment.SETTING_NAME) || name.equals(FinalizedVersion.SETTING_NAME)
+                ? nextVersion
+                : Math.max(nextVersion, Versions.getEpochStart(version));
     }
 
     /**

@@ -3,7 +3,7 @@ package io.hotshard.cluster.directory;
 /**
  * A small value that the directory distributes to all nodes.
  *
- * @param version 1 for the first value of this name, and one more for each later value; a recovery can skip versions
+ * @param version positive, and higher for each later value; a recovery or a new epoch of {@link Versions} can skip versions
  * @param applied whether all live nodes have applied this version
  */
 public record SettingRecord(String name, long version, byte[] value, boolean applied) {

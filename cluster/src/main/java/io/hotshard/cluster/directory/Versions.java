@@ -15,6 +15,10 @@ public final class Versions {
         return Math.max(version / VERSIONS_PER_EPOCH + 1, timeMs) * VERSIONS_PER_EPOCH;
     }
 
+    public static long getEpochStart(long version) {
+        return version - version % VERSIONS_PER_EPOCH;
+    }
+
     static boolean areInSameEpoch(long version, long otherVersion) {
         return version / VERSIONS_PER_EPOCH == otherVersion / VERSIONS_PER_EPOCH;
     }

@@ -7,6 +7,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.Credentials;
+import io.hotshard.server.net.ChannelCloser;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
@@ -118,8 +119,10 @@ public final class TokenAuthority {
                 .whenComplete((_, _) -> waiters.remove(waiter));
     }
 
-    public boolean isValidSecret(String secret) {
-        return tokensByHash.containsKey(Token.hashSecret(secret));
+    /** Returns a test of whether secret has been revoked since, or null if it is invalid. Any thread can run the test. */
+    public @Nullable BooleanSupplier findRevocationCheck(String secret) {
+        BooleanSupplier check = createHashCheck(Token.hashSecret(secret));
+        return check.getAsBoolean() ? null : check;
     }
 
     boolean hasInitialTokens() {
@@ -197,7 +200,10 @@ public final class TokenAuthority {
 
     /** Returns a test of whether the secret that channel has last presented is revoked. Any thread can run it. */
     public BooleanSupplier createRevocationCheck(Channel channel) {
-        String secretHash = channel.attr(CREDENTIAL).get().secretHash();
+        return createHashCheck(channel.attr(CREDENTIAL).get().secretHash());
+    }
+
+    private BooleanSupplier createHashCheck(String secretHash) {
         return () -> !tokensByHash.containsKey(secretHash);
     }
 
@@ -254,8 +260,7 @@ public final class TokenAuthority {
             if (isOutdated(credential.tokenListVersion())
                     || (previousSecretHashes.contains(credential.secretHash())
                             && !tokensByHash.containsKey(credential.secretHash()))) {
-                // The pipeline's close would continue to read while TLS sends close_notify behind the unsent bytes.
-                channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+                channel.eventLoop().execute(() -> ChannelCloser.abortChannel(channel));
             }
         }
     }

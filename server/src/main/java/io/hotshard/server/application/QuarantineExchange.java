@@ -153,6 +153,10 @@ public final class QuarantineExchange implements AutoCloseable {
     }
 
     private CompletionStage<ApiResponse> receiveReport(ApiRequest request) {
+        // This node spreads a report with a node's authority, which would outlast the revocation of another token.
+        if (!request.token().isNodeToken()) {
+            throw request.token().createDenial("a quarantine report, which only nodes send");
+        }
         try {
             quarantines.mergeReport(MAPPER.readValue(request.body(), Report.class));
         } catch (IOException e) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BodyLimiter extends ChannelDuplexHandler {
     static final int MAX_SMALL_BODY_BYTES = 8 * 1024;
+    /** Each chunk or read is a part, whose decoding takes time however small it is. More parts need a token. */
+    private static final int MAX_ANONYMOUS_PART_COUNT = 32;
+
     static final int MAX_LARGE_BODY_COUNT = MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT;
     /** The other permits remain for calls. */
     static final int MAX_LARGE_OPERATOR_BODY_COUNT = MAX_LARGE_BODY_COUNT * 3 / 4;
@@ -31,6 +34,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
     private @Nullable String authorization;
     private String uri = "";
     private long bodyBytes;
+    private int partCount;
     private int unansweredRequestCount;
     private boolean holdsPermit;
     private boolean holdsOperatorPermit;
@@ -45,12 +49,13 @@ final class BodyLimiter extends ChannelDuplexHandler {
             authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
             uri = request.uri();
             bodyBytes = 0;
+            partCount = 0;
             unansweredRequestCount++;
         }
         if (message instanceof HttpContent content && bodyBytes <= MAX_SMALL_BODY_BYTES) {
             bodyBytes += content.content().readableBytes();
-            if (bodyBytes > MAX_SMALL_BODY_BYTES) {
-                admitLargeBody(content);
+            if (bodyBytes > MAX_SMALL_BODY_BYTES || ++partCount == MAX_ANONYMOUS_PART_COUNT + 1) {
+                admitBody(content);
             }
         }
         context.fireChannelRead(message);
@@ -73,9 +78,12 @@ final class BodyLimiter extends ChannelDuplexHandler {
     }
 
     /** The aggregator ends a request at a failed part, and drops the rest of its body. */
-    private void admitLargeBody(HttpContent content) {
+    private void admitBody(HttpContent content) {
         try {
             router.requireAnyToken(authorization);
+            if (bodyBytes <= MAX_SMALL_BODY_BYTES) {
+                return;
+            }
             if (!holdsOperatorPermit && !RequestClass.isCallUri(uri)) {
                 acquirePermit(router.getOperatorBodyPermits(), MAX_LARGE_OPERATOR_BODY_COUNT);
                 holdsOperatorPermit = true;

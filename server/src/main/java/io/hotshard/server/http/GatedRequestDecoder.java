@@ -1,9 +1,11 @@
 package io.hotshard.server.http;
 
+import io.hotshard.server.net.InputLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -13,35 +15,45 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes at most one request ahead of the one in progress, since a decoded request takes many times its encoded size.
- * It charges the input that the connection holds to an {@link InputLimit}, and closes the connection beyond that.
+ * It charges the input that the connection holds to an {@link InputLimit}.
  */
 final class GatedRequestDecoder extends HttpRequestDecoder {
-    /** The objects of a header or a chunk take up to this many bytes for each encoded one. */
-    private static final int MAX_EXPANSION_FACTOR = 40;
+    /** The objects of one header field, without its text. */
+    private static final int HEADER_OVERHEAD_BYTES = 128;
+    /** The parts of a body, and the read buffers that they retain, take about this many bytes for each encoded one. */
+    private static final int BODY_EXPANSION_FACTOR = 40;
 
     private final HttpConnectionHandler connection;
     private final HttpMemory memory;
     private @Nullable ChannelHandlerContext context;
     private boolean isDecoding;
 
-    /** The encoded sizes of the incomplete request, of the last complete one, and of the largest. */
+    /** The request whose header fields are being decoded. */
+    private @Nullable HttpRequest incompleteHead;
+
+    /** The estimated memory of the incomplete request without the objects of incompleteHead, and of the last complete one. */
     private long partialRequestBytes;
 
     private long lastRequestBytes;
-    private long maxRequestBytes;
 
-    private InputLimit chargedLimit;
-    private long chargedBytes;
+    /** The encoded sizes of the incomplete request, and of the largest. */
+    private long encodedBytes;
+
+    private long maxEncodedBytes;
+    private boolean isDecodingBody;
+
+    private InputLimit.@Nullable Account account;
+    private boolean isAccountAuthenticated;
 
     GatedRequestDecoder(HttpConnectionHandler connection, HttpMemory memory) {
         this.connection = connection;
         this.memory = memory;
-        this.chargedLimit = memory.getInputLimit(false);
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext newContext) {
         context = newContext;
+        account = memory.getInputLimit(false).openAccount(newContext.channel());
         var _ = newContext.channel().closeFuture().addListener(_ -> releaseCharge());
     }
 
@@ -68,21 +80,46 @@ final class GatedRequestDecoder extends HttpRequestDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext readContext, ByteBuf input, List<Object> output) throws Exception {
-        if (connection.isClosing() || !readContext.channel().isOpen()) {
+        if (connection.isDiscardingInput() || !readContext.channel().isOpen()) {
             input.skipBytes(input.readableBytes());
         } else if (!connection.hasWaitingMessage()) {
             int initialBytes = input.readableBytes();
             super.decode(readContext, input, output);
-            partialRequestBytes += initialBytes - input.readableBytes();
-            maxRequestBytes = Math.max(maxRequestBytes, partialRequestBytes);
+            recordDecodedBytes(initialBytes - input.readableBytes());
             if (!output.isEmpty() && output.getFirst() instanceof HttpRequest request) {
+                incompleteHead = null;
+                isDecodingBody = true;
+                partialRequestBytes += estimateHeaderOverhead(request);
                 connection.detectToken(readContext.channel(), request);
+            } else if (incompleteHead != null) {
+                connection.detectToken(readContext.channel(), incompleteHead);
             }
             if (!output.isEmpty() && output.getLast() instanceof LastHttpContent) {
                 lastRequestBytes = partialRequestBytes;
                 partialRequestBytes = 0;
+                encodedBytes = 0;
+                isDecodingBody = false;
             }
         }
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] initialLine) throws Exception {
+        HttpRequest request = (HttpRequest) super.createMessage(initialLine);
+        incompleteHead = request;
+        return request;
+    }
+
+    private void recordDecodedBytes(long byteCount) {
+        partialRequestBytes += isDecodingBody ? BODY_EXPANSION_FACTOR * byteCount : byteCount;
+        encodedBytes += byteCount;
+        maxEncodedBytes = Math.max(maxEncodedBytes, encodedBytes);
+    }
+
+    private static long estimateHeaderOverhead(@Nullable HttpRequest request) {
+        return request == null
+                ? 0
+                : (long) HEADER_OVERHEAD_BYTES * request.headers().size();
     }
 
     /** Continues with the buffered input, after the connection has taken its waiting message. */
@@ -103,17 +140,12 @@ final class GatedRequestDecoder extends HttpRequestDecoder {
     }
 
     private void updateCharge(ChannelHandlerContext readContext) {
-        InputLimit limit = memory.getInputLimit(connection.hasPresentedToken());
-        if (!limit.equals(chargedLimit)) {
+        if (connection.hasPresentedToken() && !isAccountAuthenticated) {
             releaseCharge();
-            chargedLimit = limit;
+            isAccountAuthenticated = true;
+            account = memory.getInputLimit(true).openAccount(readContext.channel());
         }
-        long previousBytes = chargedBytes;
-        chargedBytes = readContext.channel().isOpen() ? estimateHeldBytes() : 0;
-        if (chargedBytes != previousBytes && !limit.replaceCharge(previousBytes, chargedBytes)) {
-            // The pipeline's close would continue to read while TLS sends close_notify behind the unsent bytes.
-            readContext.channel().unsafe().close(readContext.channel().voidPromise());
-        }
+        Objects.requireNonNull(account).setHeldBytes(readContext.channel().isOpen() ? estimateHeldBytes() : 0);
     }
 
     /** With a token, {@link BodyLimiter} and the limit of connections bound the decoded input. */
@@ -124,11 +156,10 @@ final class GatedRequestDecoder extends HttpRequestDecoder {
         long bufferBytes = actualReadableBytes() > 0 ? internalBuffer().capacity() : 0;
         long decodedBytes = partialRequestBytes + (connection.hasWaitingMessage() ? lastRequestBytes : 0);
         // The parser's buffer never shrinks.
-        return bufferBytes + MAX_EXPANSION_FACTOR * decodedBytes + maxRequestBytes;
+        return bufferBytes + decodedBytes + estimateHeaderOverhead(incompleteHead) + maxEncodedBytes;
     }
 
     private void releaseCharge() {
-        chargedLimit.replaceCharge(chargedBytes, 0);
-        chargedBytes = 0;
+        Objects.requireNonNull(account).setHeldBytes(0);
     }
 }

@@ -5,6 +5,8 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.server.net.ConnectionLimit;
+import io.hotshard.server.net.InputLimit;
+import io.hotshard.server.net.TlsInputMeter;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +36,11 @@ public final class HttpAdmission {
         return activeRequestCount.get() > 0;
     }
 
+    /** The TLS input of both ports shares this limit. */
+    public InputLimit getAnonymousInputLimit() {
+        return memory.getInputLimit(false);
+    }
+
     HttpMemory getMemory() {
         return memory;
     }
@@ -48,6 +55,7 @@ public final class HttpAdmission {
 
     void markAuthenticated(Channel channel) {
         connections.markAuthenticated(channel);
+        TlsInputMeter.removeFromChannel(channel);
     }
 
     /**

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,9 +78,14 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     /** Whether a byte has arrived since the connection last became idle. */
     private boolean receivingRequest;
 
-    private boolean hasPresentedToken;
+    /** That of the token which has selected the connection's limits, or null. */
+    private @Nullable BooleanSupplier revocationCheck;
+
     /** The wait after the current response; see {@link AnonymousRateLimit}. */
     private long nextRequestDelayNs;
+
+    /** The connection closes after a refusal, so the rest of the refused body needs no decoding. */
+    private boolean hasRefusedRequest;
 
     private boolean inputEnded;
     /** A watch has no end, so a peer that has gone must not keep it. */
@@ -102,20 +108,27 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         return !waitingMessages.isEmpty();
     }
 
-    boolean isClosing() {
-        return state == State.CLOSING;
+    boolean isDiscardingInput() {
+        return state == State.CLOSING || hasRefusedRequest;
     }
 
     boolean hasPresentedToken() {
-        return hasPresentedToken;
+        return revocationCheck != null;
     }
 
     /** Selects the limits of the connection. The router authorizes each request itself. */
     void detectToken(Channel channel, HttpRequest request) {
-        if (!hasPresentedToken && router.hasValidToken(request)) {
-            hasPresentedToken = true;
-            admission.markAuthenticated(channel);
+        if (!hasValidToken()) {
+            BooleanSupplier check = router.findRevocationCheck(request);
+            if (check != null) {
+                revocationCheck = check;
+                admission.markAuthenticated(channel);
+            }
         }
+    }
+
+    private boolean hasValidToken() {
+        return revocationCheck != null && !revocationCheck.getAsBoolean();
     }
 
     @Override
@@ -209,7 +222,10 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         int requestBytes = REQUEST_OVERHEAD_BYTES + request.content().readableBytes();
         memory.addRequestBytes(requestClass, requestBytes);
         Throwable failure = refusal != null ? refusal : request.decoderResult().cause();
-        boolean keepAlive = failure == null && HttpUtil.isKeepAlive(request);
+        hasRefusedRequest = failure != null;
+        // A revocation closes only the connections whose last authorized request had the token.
+        boolean hasRevokedToken = requestClass == RequestClass.ANONYMOUS && hasPresentedToken();
+        boolean keepAlive = failure == null && !hasRevokedToken && HttpUtil.isKeepAlive(request);
         boolean omitBody = request.method().equals(HttpMethod.HEAD);
         boolean excludesOtherEffects = SingleDelivery.excludesOtherEffects(request);
         HttpVersion requestVersion = request.protocolVersion();
@@ -256,7 +272,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private RequestClass classifyRequest(Channel channel, HttpRequest request) {
         detectToken(channel, request);
-        if (!hasPresentedToken) {
+        if (!hasValidToken()) {
             return RequestClass.ANONYMOUS;
         }
         return RequestClass.isCallUri(request.uri()) ? RequestClass.CALL : RequestClass.OPERATOR;

@@ -8,6 +8,7 @@ import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.server.net.InputLimit;
 import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.channel.Channel;
 import java.util.function.LongSupplier;

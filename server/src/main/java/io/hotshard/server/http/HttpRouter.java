@@ -256,11 +256,13 @@ public final class HttpRouter {
         return operatorBodyPermits;
     }
 
-    boolean hasValidToken(HttpRequest request) {
+    /** Returns null unless request has a valid token. */
+    @Nullable
+    BooleanSupplier findRevocationCheck(HttpRequest request) {
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-        return authorization != null
-                && hasBearerPrefix(authorization)
-                && tokens.isValidSecret(parseSecret(authorization));
+        return authorization != null && hasBearerPrefix(authorization)
+                ? tokens.findRevocationCheck(parseSecret(authorization))
+                : null;
     }
 
     private static boolean hasBearerPrefix(String authorization) {

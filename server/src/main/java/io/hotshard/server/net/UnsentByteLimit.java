@@ -130,8 +130,7 @@ public final class UnsentByteLimit {
             int stalledCheckCount =
                     position.equals(previousPosition) && !hasKernelSentData() ? previousCheckCount + 1 : 0;
             if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && usedBytes.get() >= limitBytes.getAsLong() / 2) {
-                // The pipeline's close would wait for TLS to send close_notify behind the unsent bytes.
-                channel.unsafe().close(channel.voidPromise());
+                ChannelCloser.abortChannel(channel);
             } else {
                 scheduleStallCheck(position, stalledCheckCount);
             }

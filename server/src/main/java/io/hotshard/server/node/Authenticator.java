@@ -22,6 +22,7 @@ import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.net.ConnectionLimit;
 import io.hotshard.server.net.PartialFrameLimit;
+import io.hotshard.server.net.TlsInputMeter;
 import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
@@ -135,6 +136,7 @@ final class Authenticator {
             if (!clientLimit.admitClient(channel)) {
                 connection.closeWithError(ErrorCode.OVERLOADED, clientLimit.describeRefusal());
             } else {
+                TlsInputMeter.removeFromChannel(channel);
                 Sockets.configureClientConnection(channel);
                 connection.joinLimit(unsentByteLimit);
                 // The filter denies the bulk calls of an export token.
@@ -164,6 +166,7 @@ final class Authenticator {
             } else {
                 // The timer must not fire on this loop after the channel has left it. A probe has its own timeout.
                 timeoutTimer.cancel(false);
+                TlsInputMeter.removeFromChannel(connection.getChannel());
                 peers.adoptChannel(hello, connection.getChannel());
             }
         }

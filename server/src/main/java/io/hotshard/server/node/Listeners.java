@@ -2,6 +2,7 @@ package io.hotshard.server.node;
 
 import io.hotshard.client.net.Transports;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.net.InputLimit;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,12 +19,14 @@ final class Listeners {
     private final @Nullable String bindHost;
     private final @Nullable NodeTls tls;
     private final NodeLoops loops;
+    private final InputLimit anonymousInput;
     private final List<Channel> serverChannels = new ArrayList<>();
 
-    Listeners(@Nullable String bindHost, @Nullable NodeTls tls, NodeLoops loops) {
+    Listeners(@Nullable String bindHost, @Nullable NodeTls tls, NodeLoops loops, InputLimit anonymousInput) {
         this.bindHost = bindHost;
         this.tls = tls;
         this.loops = loops;
+        this.anonymousInput = anonymousInput;
     }
 
     /** Binds port. initializer runs on the loop of each accepted channel. */
@@ -37,7 +40,7 @@ final class Listeners {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.createServerHandler(channel));
+                            tls.installServerHandlers(channel, anonymousInput);
                         }
                         initializer.accept(channel, loops.getCurrentLoop());
                     }

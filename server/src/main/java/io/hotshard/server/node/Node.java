@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
         platform.getTokens().setChangeListener(tokenEnforcer);
         this.httpAdmission = new HttpAdmission(
                 new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), runtime.getMemoryBudget());
-        this.listeners = new Listeners(config.findBindHost(), tls, loops);
+        this.listeners = new Listeners(config.findBindHost(), tls, loops, httpAdmission.getAnonymousInputLimit());
     }
 
     /** Returns once the node listens; its replicas load in the background. name prefixes the names of its threads. */

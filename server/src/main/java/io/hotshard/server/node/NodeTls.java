@@ -5,6 +5,8 @@ import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.net.InputLimit;
+import io.hotshard.server.net.TlsInputMeter;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -85,6 +87,12 @@ public final class NodeTls {
 
     public String getCaCertificate() {
         return caCertificate;
+    }
+
+    void installServerHandlers(Channel channel, InputLimit anonymousInput) {
+        SslHandler handler = createServerHandler(channel);
+        channel.pipeline()
+                .addLast(new TlsInputMeter(anonymousInput.openAccount(channel), handler.handshakeFuture()), handler);
     }
 
     SslHandler createServerHandler(Channel channel) {

@@ -16,6 +16,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -24,6 +25,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,11 +41,11 @@ final class RequestClassTest {
 
     private final HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(32 << 20), 14 << 20);
-    private final HttpAdmission admission = new HttpAdmission(new ConnectionLimit(100), budget);
+    private HttpAdmission admission = new HttpAdmission(new ConnectionLimit(100), budget);
     private final CompletableFuture<ApiResponse> slowResponse = new CompletableFuture<>();
     private final List<HttpPeer> peers = new ArrayList<>();
     private int slowRequestCount;
-    private int decodedRequestCount;
+    private int decodedMessageCount;
 
     @BeforeEach
     void addRoutes() {
@@ -72,18 +74,10 @@ final class RequestClassTest {
     @Test
     void decodesOneRequestAheadAndAnswersAllAfterHalfClose() {
         HttpPeer peer = createPeer();
-        String decoderName =
-                peer.channel.pipeline().context(HttpRequestDecoder.class).name();
-        peer.channel.pipeline().addAfter(decoderName, null, new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                decodedRequestCount += message instanceof HttpRequest ? 1 : 0;
-                context.fireChannelRead(message);
-            }
-        });
+        countDecodedMessages(peer, HttpRequest.class);
         peer.sendText(formatRequest("GET /slow", "").repeat(100));
         peer.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
-        assertEquals(2, decodedRequestCount);
+        assertEquals(2, decodedMessageCount);
 
         slowResponse.complete(ApiResponse.createJson(1));
         for (int index = 0; index < 100; index++) {
@@ -101,6 +95,40 @@ final class RequestClassTest {
     @Test
     void boundsIncompleteRequestsWithoutToken() {
         assertBoundedInput("GET /slow HTTP/1.1\r\n" + "a: b\r\n".repeat(1_500));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1_000, 7_000})
+    void servesSplitHeadDespiteIncompleteHeadsWithoutToken(int cookieBytes) {
+        for (int index = 0; index < 500; index++) {
+            createPeer().sendText("GET /probe HTTP/1.1\r\nCookie: " + "a".repeat(cookieBytes) + "\r\n");
+        }
+        assertServesSplitHeads(1, formatRequest(CALL, "", "Cookie: " + "a".repeat(2_500), AUTHORIZATION));
+    }
+
+    @Test
+    void servesSplitHeadsWhoseTokenIsInFirstSegment() {
+        assertServesSplitHeads(90, formatRequest(CALL, "", AUTHORIZATION, "a: b\r\n".repeat(500) + "c: d"));
+    }
+
+    @Test
+    void servesSplitHeadsWhoseTokenIsInLastSegment() {
+        admission = new HttpAdmission(new ConnectionLimit(1_000), MemoryBudget.createDefault());
+        assertServesSplitHeads(700, formatRequest(CALL, "", "Cookie: " + "a".repeat(2_500), AUTHORIZATION));
+    }
+
+    @Test
+    void decodesFewChunksWithoutToken() {
+        String head = CALL + " HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n";
+        String body = "\r\n" + "1\r\na\r\n".repeat(5_000) + "0\r\n\r\n";
+        HttpPeer peer = createPeer();
+        countDecodedMessages(peer, HttpContent.class);
+        peer.sendText(head + body);
+        assertTrue(decodedMessageCount < 100, "decodedMessageCount=" + decodedMessageCount);
+        assertEquals(401, peer.readResponse().status());
+
+        createPeer().sendText(head + AUTHORIZATION + "\r\n" + body);
+        assertEquals(200, peers.getLast().readResponse().status());
     }
 
     @ParameterizedTest
@@ -178,6 +206,31 @@ final class RequestClassTest {
             createPeer().sendText(request.substring(0, request.length() - 1));
         }
         assertEquals(200, createPeer().sendRequest(CALL, body, AUTHORIZATION).status());
+    }
+
+    private void countDecodedMessages(HttpPeer peer, Class<?> messageType) {
+        String decoderName =
+                peer.channel.pipeline().context(HttpRequestDecoder.class).name();
+        peer.channel.pipeline().addAfter(decoderName, null, new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                decodedMessageCount += messageType.isInstance(message) ? 1 : 0;
+                context.fireChannelRead(message);
+            }
+        });
+    }
+
+    /** All clients send the first segment of request before any sends the rest. */
+    private void assertServesSplitHeads(int clientCount, String request) {
+        int segmentBytes = request.indexOf("\r\n", 2_000) + 4;
+        List<HttpPeer> clients =
+                Stream.generate(this::createPeer).limit(clientCount).toList();
+        clients.forEach(client -> client.sendText(request.substring(0, segmentBytes)));
+        for (HttpPeer client : clients) {
+            assertTrue(client.channel.isOpen());
+            client.sendText(request.substring(segmentBytes));
+            assertEquals(200, client.readResponse().status());
+        }
     }
 
     /** The second round shows that closed connections have released their charges. */

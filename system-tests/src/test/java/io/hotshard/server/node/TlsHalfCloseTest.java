@@ -60,7 +60,7 @@ final class TlsHalfCloseTest {
         assertNotNull(response);
     }
 
-    private static void exchangeRecords(EmbeddedChannel client, EmbeddedChannel server) {
+    static void exchangeRecords(EmbeddedChannel client, EmbeddedChannel server) {
         while (!client.outboundMessages().isEmpty()
                 || !server.outboundMessages().isEmpty()) {
             forwardRecords(client, server);
