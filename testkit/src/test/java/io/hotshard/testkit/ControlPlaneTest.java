@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -12,6 +13,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.history.Transaction;
@@ -204,9 +206,13 @@ class ControlPlaneTest {
             assertNotNull(test.runCommand(3, new Command.PutSetting("example", new byte[] {2}, 0)));
 
             test.waitForState(state -> state.getSettings().getFirst().applied(), 20_000);
+            SettingRecord setting = test.getNode(3).getState().findSetting("example");
+            assertArrayEquals(new byte[] {1}, setting.value());
             for (int nodeId = 1; nodeId < 24; nodeId++) {
                 assertEquals(
-                        1, test.getNode(nodeId).getAgent().getAppliedSettingVersion("example"), "nodeId=" + nodeId);
+                        setting.version(),
+                        test.getNode(nodeId).getAgent().getAppliedSettingVersion("example"),
+                        "nodeId=" + nodeId);
             }
         }
     }
