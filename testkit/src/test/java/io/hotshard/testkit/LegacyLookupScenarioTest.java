@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -93,7 +92,7 @@ final class LegacyLookupScenarioTest extends LegacyResults {
         cluster.cluster
                 .getNodes()
                 .forEach(node -> node.getRuntime().getDispatcher().recordRevocation(node.getMonotonicNs()));
-        cluster.cluster.runFor(TimeUnit.NANOSECONDS.toMillis(ClientConnection.REVOCATION_GRACE_NS));
+        cluster.cluster.runFor(ClientConnection.REVOCATION_GRACE_NS / EventQueue.MS);
         pendingLookups.remove().accept(new byte[0]);
 
         // The client's token is valid, so it sends another attempt.

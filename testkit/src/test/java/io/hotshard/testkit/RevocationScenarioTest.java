@@ -14,13 +14,12 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** No call that arrived before a revocation executes after its confirmation, wherever the call has waited. */
 final class RevocationScenarioTest {
-    private static final long GRACE_MS = TimeUnit.NANOSECONDS.toMillis(ClientConnection.REVOCATION_GRACE_NS);
+    private static final long GRACE_MS = ClientConnection.REVOCATION_GRACE_NS / EventQueue.MS;
 
     /** Exceeds what the batches in flight and the open batch can hold. */
     private static final int FILLER_CALL_COUNT = 400;
