@@ -123,7 +123,8 @@ public final class OrderSync {
                 order.totalCents(),
                 order.refunded());
         putOrder.addBatch();
-        addConfirmation(order, !order.refunded());
+        // A snapshot can first show an order after its refund. It was paid all the same.
+        addConfirmation(order, true);
     }
 
     /** Has no effect if the order already has a confirmation. */

@@ -11,6 +11,7 @@ import org.apache.kafka.common.config.ConfigException;
 record ConnectorSettings(String clusterFile, List<String> tables, int sliceCount, int sliceIndex, String topicPrefix) {
     static final String SLICE_COUNT = "hotshard.slice.count";
     static final String SLICE_INDEX = "hotshard.slice.index";
+    static final int MAX_SLICE_COUNT = 4096;
 
     private static final String CLUSTER_FILE = "hotshard.cluster.file";
     private static final String TABLES = "hotshard.tables";
@@ -28,7 +29,7 @@ record ConnectorSettings(String clusterFile, List<String> tables, int sliceCount
                         SLICE_COUNT,
                         ConfigDef.Type.INT,
                         1,
-                        ConfigDef.Range.between(1, 4096),
+                        ConfigDef.Range.between(1, MAX_SLICE_COUNT),
                         Importance.MEDIUM,
                         "The number of tasks.")
                 .define(

@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("NullAway.Init") // The worker calls start first.
 public final class HotshardSourceTask extends SourceTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(HotshardSourceTask.class);
-    private static final String CURSOR_KEY = "cursor";
     private static final long RETRY_DELAY_MS = 500;
 
     /** Keeps the stored cursor of tables without changes from expiring. */
@@ -28,7 +27,8 @@ public final class HotshardSourceTask extends SourceTask {
 
     private ConnectorSettings settings;
     private ChangeStream stream;
-    private Map<String, String> partition;
+    private SliceOffsets offsets;
+    private boolean canWriteRecords;
 
     /** That of the last returned page, or empty before the first. A null offset would delete the stored one. */
     private String cursor;
@@ -46,9 +46,8 @@ public final class HotshardSourceTask extends SourceTask {
     @Override
     public void start(Map<String, String> properties) {
         settings = ConnectorSettings.parseProperties(properties);
-        partition = Map.of("slice", settings.formatSlice());
-        Map<String, Object> offset = context.offsetStorageReader().offset(partition);
-        cursor = offset == null ? "" : String.valueOf(offset.get(CURSOR_KEY));
+        offsets = new SliceOffsets(context.offsetStorageReader(), settings);
+        cursor = offsets.readCursor();
         cursorTimeNs = System.nanoTime() - IDLE_CURSOR_INTERVAL_NS;
         try {
             stream = new ChangeStream(Path.of(settings.clusterFile()), settings);
@@ -60,8 +59,9 @@ public final class HotshardSourceTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
-        awaitsFirstOffset = awaitsFirstOffset && context.offsetStorageReader().offset(partition) == null;
-        if (awaitsFirstOffset) {
+        awaitsFirstOffset = awaitsFirstOffset && offsets.readCursor().isEmpty();
+        canWriteRecords = canWriteRecords || offsets.canWriteRecords();
+        if (awaitsFirstOffset || !canWriteRecords) {
             Thread.sleep(RETRY_DELAY_MS);
             return List.of();
         }
@@ -115,8 +115,8 @@ public final class HotshardSourceTask extends SourceTask {
 
     private SourceRecord createRecord(String topicSuffix, String key, @Nullable String value) {
         return new SourceRecord(
-                partition,
-                Map.of(CURSOR_KEY, cursor),
+                offsets.getPartition(),
+                offsets.createOffset(cursor),
                 settings.topicPrefix() + "." + topicSuffix,
                 Schema.STRING_SCHEMA,
                 key,

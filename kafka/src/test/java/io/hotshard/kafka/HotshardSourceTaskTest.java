@@ -18,11 +18,14 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.metrics.PluginMetrics;
@@ -121,6 +124,61 @@ final class HotshardSourceTaskTest {
         } finally {
             node.stop(0);
         }
+    }
+
+    @Test
+    void startsSnapshotAfterReturningToEarlierSliceCount() throws Exception {
+        // Offsets of release 0.4.0, which has run with one slice and then with two.
+        Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+        for (String slice : List.of("0/1", "0/2", "1/2")) {
+            offsetsByPartition.put(Map.of("slice", slice), Map.of("cursor", "stored"));
+        }
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                    String cursor = request.contains("snapshotCursorOnly") ? "snapshot" : "resumed";
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody()
+                            .write(("{\"type\":\"CURSOR\",\"cursor\":\"" + cursor + "\"}\n")
+                                    .getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
+        node.start();
+        try {
+            writeClusterFile(List.of("http://127.0.0.1:" + node.getAddress().getPort()), null);
+            List<String> firstCursors = new ArrayList<>();
+            for (String slice : List.of("0/2", "1/2", "0/1", "0/1", "1/2", "0/2", "1/2", "1/2", "0/2")) {
+                firstCursors.add(slice + " " + pollSliceOnce(slice, offsetsByPartition));
+            }
+            assertEquals(
+                    List.of(
+                            "0/2 [resumed]",
+                            "1/2 [resumed]",
+                            "0/1 [snapshot]",
+                            "0/1 [resumed]",
+                            "1/2 []",
+                            "0/2 [snapshot]",
+                            "1/2 [snapshot]",
+                            "1/2 [resumed]",
+                            "0/2 [resumed]"),
+                    firstCursors);
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    /** Runs a task for one poll, stores its offsets in offsetsByPartition, and returns the records' values. */
+    private List<Object> pollSliceOnce(String slice, Map<Object, Map<String, Object>> offsetsByPartition)
+            throws InterruptedException {
+        HotshardSourceTask task = new HotshardSourceTask();
+        task.initialize(new StoredCursorContext(offsetsByPartition::get));
+        Map<String, String> properties = new HashMap<>(createProperties(Integer.parseInt(slice.substring(2))));
+        properties.put(ConnectorSettings.SLICE_INDEX, slice.substring(0, 1));
+        task.start(properties);
+        List<SourceRecord> records = task.poll();
+        task.stop();
+        records.forEach(record -> offsetsByPartition.put(record.sourcePartition(), Map.copyOf(record.sourceOffset())));
+        return records.stream().map(SourceRecord::value).toList();
     }
 
     @Test
@@ -270,12 +328,13 @@ final class HotshardSourceTaskTest {
     private HotshardSourceTask startTask(List<String> nodeUrls, String caCertificate) throws IOException {
         writeClusterFile(nodeUrls, caCertificate);
         HotshardSourceTask task = new HotshardSourceTask();
-        task.initialize(new StoredCursorContext());
+        task.initialize(new StoredCursorContext(partition -> storedOffset));
         task.start(createProperties(1));
         return task;
     }
 
-    private final class StoredCursorContext implements SourceTaskContext, OffsetStorageReader {
+    private record StoredCursorContext(Function<Object, Map<String, Object>> offsetLookup)
+            implements SourceTaskContext, OffsetStorageReader {
         @Override
         public OffsetStorageReader offsetStorageReader() {
             return this;
@@ -283,12 +342,14 @@ final class HotshardSourceTaskTest {
 
         @Override
         public <T> Map<String, Object> offset(Map<String, T> partition) {
-            return storedOffset;
+            return offsetLookup.apply(partition);
         }
 
         @Override
         public <T> Map<Map<String, T>, Map<String, Object>> offsets(Collection<Map<String, T>> partitions) {
-            throw new UnsupportedOperationException();
+            Map<Map<String, T>, Map<String, Object>> offsets = new HashMap<>();
+            partitions.forEach(partition -> offsets.put(partition, offset(partition)));
+            return offsets;
         }
 
         @Override

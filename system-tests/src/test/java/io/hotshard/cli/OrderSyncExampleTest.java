@@ -66,18 +66,8 @@ final class OrderSyncExampleTest {
                         .startAllNodes();
                 HotshardClient client = cluster.connectClient()) {
             String jdbcUrl = PostgresqlServer.startServer(processes, databaseDirectory);
-            List<String> arguments = List.of(
-                    EXAMPLE.resolve("OrderSync.java").toString(),
-                    directory.resolve("cluster/cluster.json").toString(),
-                    EXAMPLE.resolve("schema.sql").toString(),
-                    jdbcUrl,
-                    "http://127.0.0.1:" + mail.getAddress().getPort());
-            cluster.fundWallets();
-            client.call(
-                            Functions.CREATE_EVENT,
-                            new CreateEventRequest(
-                                    EVENT_ID, List.of(new SectionSpec("floor", 20, 20, 1)), null, null, null))
-                    .getValue();
+            List<String> arguments = listArguments(jdbcUrl, mail);
+            createEvent(cluster, client);
             long earlierOrderId = purchaseSeat(client, 0);
             storeCursorBeforeTransfers(client, jdbcUrl, earlierOrderId);
             Child consumer = processes.startJava(arguments);
@@ -102,11 +92,7 @@ final class OrderSyncExampleTest {
             client.call(Functions.REFUND_ORDER, new OrderRequest(EVENT_ID, earlierOrderId))
                     .getValue();
 
-            waitForCopy(client, jdbcUrl);
-            waitUntil(
-                    "no confirmation is due",
-                    () -> queryRows(jdbcUrl, "SELECT order_id FROM confirmations WHERE is_due")
-                            .isEmpty());
+            waitForConfirmations(client, jdbcUrl);
             assertEquals(expectedKeys, acceptedKeys);
             assertTrue(repeatedMailCount.get() <= ROUND_COUNT, "only a kill repeats a request: " + repeatedMailCount);
         } finally {
@@ -114,17 +100,70 @@ final class OrderSyncExampleTest {
         }
     }
 
+    @Test
+    void confirmsOrderThatItsSnapshotShowsAsRefunded() throws Exception {
+        HttpServer mail = startMailService();
+        try (CommandProcesses processes = new CommandProcesses(directory, Map.of("LC_ALL", "C"));
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"), 1, Transport.PLAINTEXT, Map.of())
+                        .startAllNodes();
+                HotshardClient client = cluster.connectClient()) {
+            String jdbcUrl = PostgresqlServer.startServer(processes, databaseDirectory);
+            // The state after a crash between the first start's export and its first cursor.
+            createState(jdbcUrl, "has_earlier_orders = true");
+            createEvent(cluster, client);
+            long orderId = purchaseSeat(client, 0);
+            client.call(Functions.REFUND_ORDER, new OrderRequest(EVENT_ID, orderId))
+                    .getValue();
+
+            processes.startJava(listArguments(jdbcUrl, mail));
+
+            waitForConfirmations(client, jdbcUrl);
+            assertEquals(Set.of("order-" + EVENT_ID + "-" + orderId), acceptedKeys);
+        } finally {
+            mail.stop(0);
+        }
+    }
+
+    private List<String> listArguments(String jdbcUrl, HttpServer mail) {
+        return List.of(
+                EXAMPLE.resolve("OrderSync.java").toString(),
+                directory.resolve("cluster/cluster.json").toString(),
+                EXAMPLE.resolve("schema.sql").toString(),
+                jdbcUrl,
+                "http://127.0.0.1:" + mail.getAddress().getPort());
+    }
+
+    private static void createEvent(TestCluster cluster, HotshardClient client) throws Exception {
+        cluster.fundWallets();
+        client.call(
+                        Functions.CREATE_EVENT,
+                        new CreateEventRequest(EVENT_ID, List.of(new SectionSpec("floor", 20, 20, 1))))
+                .getValue();
+    }
+
+    private static void createState(String jdbcUrl, String assignment) throws Exception {
+        try (Connection database = DriverManager.getConnection(jdbcUrl);
+                Statement statement = database.createStatement()) {
+            statement.execute(Files.readString(EXAMPLE.resolve("schema.sql")));
+            statement.execute("UPDATE feed_state SET " + assignment);
+        }
+    }
+
+    private static void waitForConfirmations(HotshardClient client, String jdbcUrl) throws Exception {
+        waitForCopy(client, jdbcUrl);
+        waitUntil(
+                "no confirmation is due",
+                () -> queryRows(jdbcUrl, "SELECT order_id FROM confirmations WHERE is_due")
+                        .isEmpty());
+    }
+
     /** As during a long first snapshot, the consumer's first change of the order then shows it with its buyer. */
     private static void storeCursorBeforeTransfers(HotshardClient client, String jdbcUrl, long orderId)
             throws Exception {
         client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, orderId, 0, 1))
                 .getValue();
-        try (ChangeFeed feed = client.openChangeFeed(List.of(Tables.ORDERS), ChangeFeedOptions.DEFAULT);
-                Connection database = DriverManager.getConnection(jdbcUrl);
-                Statement statement = database.createStatement()) {
-            statement.execute(Files.readString(EXAMPLE.resolve("schema.sql")));
-            statement.execute("UPDATE feed_state SET cursor = '"
-                    + feed.readPage(Duration.ZERO).cursor() + "'");
+        try (ChangeFeed feed = client.openChangeFeed(List.of(Tables.ORDERS), ChangeFeedOptions.DEFAULT)) {
+            createState(jdbcUrl, "cursor = '" + feed.readPage(Duration.ZERO).cursor() + "'");
         }
         client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, orderId, 1, 0))
                 .getValue();

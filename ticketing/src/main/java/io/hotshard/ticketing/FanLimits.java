@@ -24,7 +24,8 @@ final class FanLimits {
     private static int adjustCount(TransactionContext context, Event event, long fanId, int delta) {
         FanSeatCount row = context.get(FAN_SEAT_COUNTS, event.eventId(), fanId);
         int newCount = (row == null ? 0 : row.seatCount()) + delta;
-        if (newCount == 0) {
+        // A negative count would raise the fan's limit.
+        if (newCount <= 0) {
             context.delete(FAN_SEAT_COUNTS, event.eventId(), fanId);
         } else {
             context.put(FAN_SEAT_COUNTS, new FanSeatCount(event.eventId(), fanId, newCount));

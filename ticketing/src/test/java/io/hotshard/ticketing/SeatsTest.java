@@ -60,6 +60,14 @@ final class SeatsTest {
     }
 
     @Test
+    void raisesNoLimitByReleasingSeatsOfAnotherFan() {
+        int[] seats = {0, 1};
+        runTransaction(context -> Seats.takeSeats(context, SeatRequest.ofSeats(EVENT_ID, FAN_ID + 1, seats), SOLD));
+        runTransaction(context -> Seats.releaseSeats(context, EVENT_ID, FAN_ID, seats, SOLD));
+        runTransaction(context -> assertEquals(Result.reject(Rejection.FAN_LIMIT_EXCEEDED), takeSeats(context, 4)));
+    }
+
+    @Test
     void refusesSeatsThatAreInAnotherStateOrAbsent() {
         assertThrows(
                 IllegalStateException.class,

@@ -9,13 +9,13 @@ import io.hotshard.api.TransactionFunction;
 
 /** The stock. An item is the contended row, so every function that changes it runs in the item's partition. */
 public final class Items {
-    public record Item(@PartitionId long itemId, int priceCents, int availableCount, int soldCount) {
+    public record Item(@PartitionId long itemId, int priceCents, long availableCount, long soldCount) {
         Item addAvailable(int quantity) {
-            return new Item(itemId, priceCents, availableCount + quantity, soldCount);
+            return new Item(itemId, priceCents, Math.addExact(availableCount, quantity), soldCount);
         }
 
         Item addSold(int quantity) {
-            return new Item(itemId, priceCents, availableCount, soldCount + quantity);
+            return new Item(itemId, priceCents, availableCount, Math.addExact(soldCount, quantity));
         }
     }
 

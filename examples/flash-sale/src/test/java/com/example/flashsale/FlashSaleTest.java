@@ -63,6 +63,15 @@ final class FlashSaleTest {
         assertEquals(Rejection.RESERVATION_NOT_FOUND, cluster.call(CHECK_OUT, key).getRejection());
     }
 
+    @Test
+    void countsBeyondTheRangeOfOneQuantity() {
+        Item item = new Item(ITEM_ID, 500, 10, 10)
+                .addAvailable(Integer.MAX_VALUE)
+                .addSold(Integer.MAX_VALUE);
+        assertEquals(10L + Integer.MAX_VALUE, item.availableCount());
+        assertEquals(10L + Integer.MAX_VALUE, item.soldCount());
+    }
+
     private ReservationKey reserveItems(int quantity) {
         return cluster.call(RESERVE_ITEM, new ReserveRequest(ITEM_ID, SHOPPER_ID, quantity))
                 .getValue();

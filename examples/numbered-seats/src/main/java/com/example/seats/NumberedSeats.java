@@ -21,8 +21,14 @@ import java.util.stream.Stream;
 public final class NumberedSeats implements Application {
     public record Fan(@PartitionId String email, long fanId, String name) {}
 
+    /** The seats count against the limit of fanId, even if the address is later erased or gets another ID. */
     public record Order(
-            @PartitionId long eventId, @Key @OpaqueId long orderId, String email, int[] seats, long totalCents) {}
+            @PartitionId long eventId,
+            @Key @OpaqueId long orderId,
+            String email,
+            int[] seats,
+            long totalCents,
+            long fanId) {}
 
     public record FanKey(String email) {}
 
@@ -92,8 +98,8 @@ public final class NumberedSeats implements Application {
             return Result.reject(Rejection.SEATS_UNAVAILABLE);
         }
         Seats.Taken taken = result.getValue();
-        Order order =
-                new Order(purchase.eventId(), context.getTransactionId(), fan.email(), taken.seats(), taken.totalCents());
+        Order order = new Order(
+                purchase.eventId(), context.getTransactionId(), fan.email(), taken.seats(), taken.totalCents(), fan.fanId());
         context.put(ORDERS, order);
         return Result.ok(order);
     }
@@ -103,11 +109,7 @@ public final class NumberedSeats implements Application {
         if (order == null) {
             return Result.reject(Rejection.ORDER_NOT_FOUND);
         }
-        Fan fan = context.get(FANS, order.email());
-        if (fan == null) {
-            return Result.reject(Rejection.FAN_NOT_FOUND);
-        }
-        Seats.releaseSeats(context, order.eventId(), fan.fanId(), order.seats(), SeatState.SOLD);
+        Seats.releaseSeats(context, order.eventId(), order.fanId(), order.seats(), SeatState.SOLD);
         context.delete(ORDERS, order.eventId(), order.orderId());
         return Result.ok();
     }

@@ -18,6 +18,7 @@ import io.hotshard.ticketing.CreateEventRequest;
 import io.hotshard.ticketing.EventRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.SectionSpec;
+import io.hotshard.ticketing.Tables;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,21 @@ final class NumberedSeatsTest {
         assertEquals(
                 new Availability(0, 0, 3, 1500),
                 cluster.call(Functions.GET_AVAILABILITY, new EventRequest(1)).getValue());
+    }
+
+    @Test
+    void releasesSeatsUnderTheFanIdThatBoughtThem() {
+        List<SectionSpec> sections = List.of(new SectionSpec("floor", 1, 20, 500));
+        cluster.call(Functions.CREATE_EVENT, new CreateEventRequest(1, sections, null, 4, null))
+                .getValue();
+        cluster.call(SAVE_FAN, new Fan(EMAIL, 7, "Ana")).getValue();
+        Order order = buySeats(4).getValue();
+        cluster.call(SAVE_FAN, new Fan(EMAIL, 8, "Ana")).getValue();
+
+        cluster.call(CANCEL_ORDER, new OrderKey(1, order.orderId())).getValue();
+
+        assertEquals(List.of(), cluster.readTable(Tables.FAN_SEAT_COUNTS));
+        assertEquals(Result.reject(Rejection.SEATS_UNAVAILABLE), buySeats(8));
     }
 
     private Result<Order> buySeats(int quantity) {
