@@ -189,7 +189,7 @@ final class CoreDriver {
     }
 
     <T> Watch startWatch(EncodedCall call, Decoder<T> decoder, long intervalNs, WatchListener<T> listener) {
-        Watcher<T> watcher = new Watcher<>(listener);
+        Watcher<T> watcher = new Watcher<>(listener, eventLoop::inEventLoop);
         Runnable starter = () -> {
             if (closed) {
                 watcher.deliverError(createClosedCallError());

@@ -4,7 +4,8 @@ package io.hotshard.client.core;
 public interface Watch extends AutoCloseable {
     /**
      * Returns the System.nanoTime() at which the last successful poll began, or Long.MIN_VALUE before the first result. The
-     * listener's last result reflects every write that was acknowledged before that time.
+     * listener's last result reflects every write that was acknowledged before that time. Other threads get a poll's time only
+     * after the listener has returned. It stops advancing once the watch is closed.
      */
     long getLastPollStartNs();
 

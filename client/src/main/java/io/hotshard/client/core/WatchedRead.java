@@ -91,15 +91,14 @@ final class WatchedRead<T> {
                 deliverError(describeDecodingFailure(e));
                 return;
             }
-            lastSuccessStartNs = pollStartNs;
             int firstIndex = isChanged ? 0 : currentWatchers.size();
             moveWatchers(awaitingWatchers, currentWatchers);
             for (int index = firstIndex; index < currentWatchers.size(); index++) {
-                currentWatchers.get(index).deliverResult(result);
+                currentWatchers.get(index).deliverResult(result, pollStartNs);
             }
-        } else {
-            lastSuccessStartNs = pollStartNs;
         }
+        // Another thread may rely on this time only once every listener has the result.
+        lastSuccessStartNs = pollStartNs;
         lastResult = bytes;
         lastErrorCode = null;
         failureCount = 0;

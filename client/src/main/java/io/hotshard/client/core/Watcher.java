@@ -1,5 +1,6 @@
 package io.hotshard.client.core;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,18 +15,37 @@ public final class Watcher<T> implements Watch {
     private volatile @Nullable WatchedRead<T> read;
     private volatile boolean hasResult;
 
+    /** The read continues for other watchers, so its time does not apply once this one is closed. */
+    private volatile long closedPollStartNs = Long.MIN_VALUE;
+
+    private final BooleanSupplier isClientThread;
+
+    /** The start of the poll whose result the listener is handling, or Long.MIN_VALUE. The client's thread only. */
+    private long deliveringPollStartNs = Long.MIN_VALUE;
+
+    /** For a program whose only thread is the client's. */
     public Watcher(WatchListener<T> listener) {
+        this(listener, () -> true);
+    }
+
+    public Watcher(WatchListener<T> listener, BooleanSupplier isClientThread) {
         this.listener = listener;
+        this.isClientThread = isClientThread;
     }
 
     @Override
     public long getLastPollStartNs() {
+        if (isClientThread.getAsBoolean() && deliveringPollStartNs != Long.MIN_VALUE) {
+            return deliveringPollStartNs;
+        }
         WatchedRead<T> source = read;
-        return source == null || !hasResult ? Long.MIN_VALUE : source.getLastSuccessStartNs();
+        long startNs = source == null || !hasResult ? Long.MIN_VALUE : source.getLastSuccessStartNs();
+        return isClosed() ? closedPollStartNs : startNs;
     }
 
     @Override
     public void close() {
+        closedPollStartNs = getLastPollStartNs();
         listener = null;
         WatchedRead<T> source = read;
         if (source != null) {
@@ -45,10 +65,8 @@ public final class Watcher<T> implements Watch {
         }
     }
 
-    void deliverResult(T result) {
-        if (!hasResult) {
-            hasResult = true;
-        }
+    void deliverResult(T result, long pollStartNs) {
+        deliveringPollStartNs = pollStartNs;
         WatchListener<T> target = listener;
         try {
             if (target != null) {
@@ -56,6 +74,10 @@ public final class Watcher<T> implements Watch {
             }
         } catch (Throwable failure) {
             logFailure(failure);
+        }
+        deliveringPollStartNs = Long.MIN_VALUE;
+        if (!hasResult) {
+            hasResult = true;
         }
     }
 

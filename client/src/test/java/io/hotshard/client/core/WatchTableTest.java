@@ -80,6 +80,46 @@ class WatchTableTest {
     }
 
     @Test
+    void publishesPollTimeOnlyAfterListenerHasResult() {
+        List<Watcher<Result<Message>>> watchers = new ArrayList<>();
+        List<List<Long>> timesInListener = new ArrayList<>();
+        WatchListener<Result<Message>> observer = result -> timesInListener.add(
+                watchers.stream().map(Watcher::getLastPollStartNs).toList());
+        // The first reports what another thread would see, and the last gets each result after the second.
+        watchers.addAll(
+                List.of(new Watcher<>(observer, () -> false), new Watcher<>(observer), new Watcher<>(result -> {})));
+        watchers.forEach(
+                watcher -> watches.addWatcher(CALL, READ.getResultCodec(), MILLISECONDS.toNanos(100), watcher));
+        advanceMs(50);
+        long firstNs = watchers.get(0).getLastPollStartNs();
+        assertEquals(Long.MIN_VALUE, timesInListener.get(0).get(0));
+        timesInListener.clear();
+
+        setState("later");
+        while (timesInListener.isEmpty()) {
+            advanceMs(1);
+        }
+
+        long secondNs = watchers.get(0).getLastPollStartNs();
+        assertTrue(secondNs > firstNs);
+        assertEquals(List.of(List.of(firstNs, firstNs, firstNs), List.of(firstNs, secondNs, firstNs)), timesInListener);
+    }
+
+    @Test
+    void keepsPollTimeOfClosedWatch() {
+        Recorder closed = new Recorder(100);
+        Recorder open = new Recorder(100);
+        advanceMs(50);
+        long startNs = closed.watch.getLastPollStartNs();
+        closed.watch.close();
+        setState("later");
+        advanceMs(300);
+
+        assertEquals(List.of("first", "later"), open.events);
+        assertEquals(startNs, closed.watch.getLastPollStartNs());
+    }
+
+    @Test
     void startsNoPollWhileAnotherRuns() {
         List<PendingCall<?>> polls = new ArrayList<>();
         WatchTable table = new WatchTable(polls::add, cluster, new SplittableRandom(1));
