@@ -64,7 +64,10 @@ final class SeatsTest {
         int[] seats = {0, 1};
         runTransaction(context -> Seats.takeSeats(context, SeatRequest.ofSeats(EVENT_ID, FAN_ID + 1, seats), SOLD));
         runTransaction(context -> Seats.releaseSeats(context, EVENT_ID, FAN_ID, seats, SOLD));
-        runTransaction(context -> assertEquals(Result.reject(Rejection.FAN_LIMIT_EXCEEDED), takeSeats(context, 4)));
+        runTransaction(context -> {
+            assertTrue(takeSeats(context, 2).isOk());
+            assertEquals(Result.reject(Rejection.FAN_LIMIT_EXCEEDED), takeSeats(context, 2));
+        });
     }
 
     @Test

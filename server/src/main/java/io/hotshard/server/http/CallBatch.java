@@ -90,6 +90,11 @@ public final class CallBatch {
         }
     }
 
+    /** Needs no parser, so it also covers a malformed body. The field's letters can be escaped, or be in UTF-16 or UTF-32. */
+    static boolean mayContainCancellation(String body) {
+        return body.contains("\"cancel\"") || body.contains("\\u006") || body.indexOf(0) >= 0;
+    }
+
     /** response is what a request with only this call would have got. */
     static byte[] formatLine(int index, ApiResponse response) {
         String retryAfter = response.headers().get("retry-after");

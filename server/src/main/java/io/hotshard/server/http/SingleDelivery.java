@@ -1,9 +1,10 @@
 package io.hotshard.server.http;
 
 import io.hotshard.api.InvalidArgumentException;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
@@ -20,13 +21,22 @@ public final class SingleDelivery {
     }
 
     /** Returns whether no other delivery of request can have an effect. A cancellation always follows another delivery. */
-    static boolean excludesOtherEffects(HttpRequest request) {
+    static boolean excludesOtherEffects(FullHttpRequest request) {
         // The decoder substitutes a GET for a request whose first line is invalid.
         boolean isSafeMethod = request.decoderResult().isSuccess()
                 && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD));
         return isSafeMethod
                 || (isDeclared(request.headers())
-                        && !HttpRouter.matchesPath(request.uri(), CancellationRoute::isCancellationPath));
+                        && !HttpRouter.matchesPath(request.uri(), path -> mayContainCancellation(request, path)));
+    }
+
+    /** The body of a request that the decoder has refused can be incomplete. */
+    private static boolean mayContainCancellation(FullHttpRequest request, String path) {
+        if (!path.equals(FunctionRoutes.BATCH_PATH)) {
+            return CancellationRoute.isCancellationPath(path);
+        }
+        return request.decoderResult().isFailure()
+                || CallBatch.mayContainCancellation(request.content().toString(StandardCharsets.ISO_8859_1));
     }
 
     static void validateHeader(HttpHeaders headers) {

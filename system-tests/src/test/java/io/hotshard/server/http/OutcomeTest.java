@@ -119,6 +119,24 @@ final class OutcomeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', NOT_APPLIED", "cancel, UNKNOWN", "c\\u0061ncel, UNKNOWN"})
+    void leavesOutcomeOfRefusedBatchWithCancellationUnknown(String fieldName, Outcome expectedOutcome)
+            throws Exception {
+        String call = "{\"function\":\"cancelEvent\",\"requestId\":\"" + requestId + "\",\"arguments\":{}"
+                + (fieldName.isEmpty() ? "}" : ",\"" + fieldName + "\":true}");
+        Map<String, HttpRequest.Builder> requestsByError = Map.of(
+                "UNAUTHENTICATED " + expectedOutcome,
+                createPost("", "[" + call + "]").setHeader("Authorization", "Bearer invalid"),
+                "INVALID_ARGUMENT " + expectedOutcome,
+                createPost("", "[{}," + call + "]"),
+                "TOO_LARGE UNKNOWN",
+                createPost("", " ".repeat(HttpPipeline.MAX_BODY_BYTES) + "[" + call + "]"));
+        for (Map.Entry<String, HttpRequest.Builder> entry : requestsByError.entrySet()) {
+            assertEquals(entry.getKey(), fetchError(entry.getValue().header(SingleDelivery.HEADER, "true")));
+        }
+    }
+
     @Test
     void reportsCancellationThroughEveryInterface() throws Exception {
         assertEquals(CANCELLED, fetchBody(createPost("/depositFunds/cancel", DEPOSIT)));
