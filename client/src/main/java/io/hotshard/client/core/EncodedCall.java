@@ -98,9 +98,11 @@ public final class EncodedCall {
                     arguments,
                     CallFlags.NONE);
         }
-        int newFlags = redirect.target() == HomeRedirect.Target.RECORDED_HOME
-                ? flags | CallFlags.FOLLOWS_HOME_RECORD
-                : flags & ~CallFlags.FOLLOWS_HOME_RECORD;
+        int newFlags = flags & ~(CallFlags.FOLLOWS_HOME_RECORD | CallFlags.MAY_FORWARD);
+        if (redirect.target() == HomeRedirect.Target.RECORDED_HOME) {
+            boolean isFirstRecord = (flags & CallFlags.FOLLOWS_HOME_RECORD) == 0;
+            newFlags |= CallFlags.FOLLOWS_HOME_RECORD | (isFirstRecord ? CallFlags.MAY_FORWARD : CallFlags.NONE);
+        }
         return new EncodedCall(functionId, priority, readOnly, redirect.partitionHash(), arguments, newFlags);
     }
 

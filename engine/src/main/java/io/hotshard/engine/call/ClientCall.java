@@ -204,9 +204,17 @@ public final class ClientCall extends TransactionCall {
 
     /** Returns whether the result of this call is a home record, if its request has no result here. */
     public boolean needsHomeRecord() {
-        return homeRole == HomeRole.DECLARED_ARRAY_HOME
-                ? isValid() && selectedHomeHash != partitionHash
-                : homeRole == HomeRole.RECORD_PARTITION && isValid() && !isCancellation();
+        if (homeRole == HomeRole.HOME || !isValid()) {
+            return false;
+        }
+        if (homeRole == HomeRole.RECORD_PARTITION) {
+            return !isCancellation();
+        }
+        // The declared home of an array already has the request's first record.
+        boolean canRedirect = homeRole == HomeRole.DECLARED_ARRAY_HOME
+                || (hasFlag(CallFlags.MAY_FORWARD)
+                        && (homeRole == HomeRole.RECORDED_HOME || selectedHomeHash != declaredHomeHash));
+        return canRedirect && selectedHomeHash != partitionHash;
     }
 
     /** Such a call only reads an immutable result, so it is no attempt of its request. */

@@ -1,5 +1,6 @@
 package io.hotshard.engine.call;
 
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.HomeRedirect;
 
 /** What the partition at which a client's call has arrived is to its request. See {@link HomeRedirect}. */
@@ -13,7 +14,10 @@ public enum HomeRole {
      * result here is a home record. A cancellation follows it, since a call with the changed bytes does not come here.
      */
     DECLARED_ARRAY_HOME,
-    /** The call executes here, even if the running version computes another home. */
+    /**
+     * A home record names this partition. If the running version computes another home, the result here is a second record,
+     * provided that the call has {@link CallFlags#MAY_FORWARD}. Otherwise the call executes here.
+     */
     RECORDED_HOME,
     /** The same, if the home record is in a DECLARED_ARRAY_HOME. */
     CHANGED_ARRAY_HOME;

@@ -106,6 +106,10 @@ final class CallDecoder {
 
     /** Returns false if call can need a home record and is not at that partition, and has been redirected there. */
     private boolean tryAssignHomeRole(ClientCall call, FunctionSignature signature, CallFrame frame) {
+        if (call.hasFlag(CallFlags.MAY_FORWARD) && clusterVersion.getAsInt() < ClusterVersions.V3) {
+            // The restore of release 0.4.0 assumes that a request has one home record.
+            call.flags &= ~CallFlags.MAY_FORWARD;
+        }
         boolean hasArrayHome = signature.hasArrayHome() && clusterVersion.getAsInt() >= ClusterVersions.V3;
         if (!(signature.hasComputedHome() || hasArrayHome) || signature.readOnly() || !hasRequestId(frame)) {
             return true;

@@ -4,11 +4,12 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.ReplyFrame;
 import java.util.OptionalLong;
 
 /**
- * Passes on the effects of a backup, and adds the home record of each result that has one. The record commits first, but
- * on another shard, whose copy can end earlier. A record that the backup does have arrives twice, with the same home.
+ * Passes on the effects of a backup, and replaces its home records with one for each result that has followed any. A record
+ * commits first, but on another shard, whose copy can end earlier. So the backup can lack a request's first or second record.
  */
 public final class HomeRecordRestorer implements EffectRouter {
     private final EffectRouter target;
@@ -27,8 +28,11 @@ public final class HomeRecordRestorer implements EffectRouter {
     @Override
     public void addResult(
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
-        target.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
         stored.readHeader(result, offset, length);
+        if (result[stored.getReplyOffset()] == ReplyFrame.HOME_REDIRECT) {
+            return;
+        }
+        target.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
         OptionalLong recordPartitionHash = stored.findRecordPartition(requestIdHigh, requestIdLow);
         if (recordPartitionHash.isEmpty()) {
             return;

@@ -277,9 +277,7 @@ public final class RequestDeduplicator {
 
     /** Returns whether a home record, which may be deleted, can have sent other attempts of call to any partition. */
     private static boolean mayHaveUnknownHome(ClientCall call) {
-        return call.homeRole == HomeRole.RECORD_PARTITION
-                || call.homeRole == HomeRole.DECLARED_ARRAY_HOME
-                || (call.signature == null && !call.isLegacyLookup());
+        return call.homeRole != HomeRole.HOME || (call.signature == null && !call.isLegacyLookup());
     }
 
     private CallError createExpiryError(long timestampMs, String defaultReason) {

@@ -39,6 +39,22 @@ final class HomeRecordRestorerTest {
         assertArrayEquals(expected.takeBatch(), restored.takeBatch());
     }
 
+    /** Without the second record, the first would lead a retry to a partition that has no result. */
+    @ParameterizedTest(name = "isSecondRecord={0}")
+    @ValueSource(booleans = {false, true})
+    void omitsHomeRecordOfBackup(boolean isSecondRecord) {
+        ByteWriter homeRecord = startResult();
+        if (isSecondRecord) {
+            StoredResult.writeHomeRecordTag(homeRecord, FUNCTION_ID);
+        }
+        homeRecord.writeBytes(new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, HOME_HASH).encodeReply());
+        BatchFormat restored = new BatchFormat();
+
+        addResult(new HomeRecordRestorer((_, _) -> restored), HOME_HASH + 1, homeRecord);
+
+        assertArrayEquals(new BatchFormat().takeBatch(), restored.takeBatch());
+    }
+
     private static ByteWriter startResult() {
         ByteWriter result = new ByteWriter();
         StoredResult.writeFingerprints(result, (byte) 0, Fingerprints.WIDE_FLAG + 1, Fingerprints.WIDE_FLAG + 2, false);
