@@ -6,7 +6,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Computes what a stored result keeps of its call, to detect a reused request ID. The hash function is a storage format. */
+/**
+ * Computes what a stored result keeps of its call before cluster version 3, to detect a reused request ID. The hash function is
+ * a storage format. Later results have {@link SipFingerprints}.
+ */
 public final class Fingerprints {
     /** Set in every fingerprint. It lies where a result with a 32-bit fingerprint has the first byte of its reply. */
     public static final long WIDE_FLAG = 0x80L << Integer.SIZE;

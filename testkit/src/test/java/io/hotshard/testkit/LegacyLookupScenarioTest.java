@@ -16,6 +16,7 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.FunctionCall;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.TallyApplication.Entry;
@@ -37,8 +38,10 @@ final class LegacyLookupScenarioTest extends LegacyResults {
     private static final Catalog DECLARED =
             new Catalog(TallyApplication.withHome(Entry::entryId), 1, FunctionMonitor.NONE);
 
+    /** From cluster version 3, no new result could stand in for a legacy one, since each has a tag. */
     @AutoClose
-    private final TallyCluster cluster = new TallyCluster(new Catalog(TallyApplication.withHome(Entry::entryId)));
+    private final TallyCluster cluster =
+            new TallyCluster(new Catalog(TallyApplication.withHome(Entry::entryId)), ClusterVersions.V2);
 
     private RequestId requestId = cluster.createRequestId();
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();

@@ -4,6 +4,7 @@ import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.testkit.TallyApplication.RawEntry;
 import io.hotshard.testkit.TallyApplication.Tally;
 import java.util.List;
@@ -16,7 +17,11 @@ final class TallyCluster implements AutoCloseable {
     final SimulatedCluster cluster;
 
     TallyCluster(Catalog catalog) {
-        cluster = new SimulatedCluster(1, catalog, ClusterOptions.createUnreplicated(4));
+        this(catalog, ClusterVersions.SUPPORTED.latest());
+    }
+
+    TallyCluster(Catalog catalog, int clusterVersion) {
+        cluster = new SimulatedCluster(1, catalog, ClusterOptions.createUnreplicated(4), clusterVersion);
         cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
     }
 

@@ -13,6 +13,7 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.Frames;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class ClientCall extends TransactionCall {
     public long startNs;
     public long requestIdHigh;
     public long requestIdLow;
-    /** That of the arguments as they were sent. */
+    /** The SipHash of the arguments as they were sent. */
     public long fingerprint;
     /** Null unless the constructor has changed the arguments. */
     public @Nullable ConstructedArguments constructedArguments;
@@ -98,6 +99,11 @@ public final class ClientCall extends TransactionCall {
 
     public long getConstructedFingerprint() {
         return constructedArguments == null ? fingerprint : constructedArguments.fingerprint();
+    }
+
+    /** Returns the fingerprint of the sent arguments that results have before cluster version 3. */
+    public long computeWeakFingerprint() {
+        return Fingerprints.computeFingerprint(functionId, argumentArray, argumentOffset, argumentBytes);
     }
 
     public boolean hasFlag(int flag) {

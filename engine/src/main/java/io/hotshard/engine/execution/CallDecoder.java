@@ -25,9 +25,9 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ClusterVersions;
-import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
+import io.hotshard.protocol.SipFingerprints;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
@@ -270,7 +270,7 @@ final class CallDecoder {
     private void computeFingerprints(ClientCall call, CallFrame frame) {
         byte[] sent = frame.getArray();
         int offset = frame.getArgumentOffset();
-        call.fingerprint = Fingerprints.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
+        call.fingerprint = SipFingerprints.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
         call.constructedArguments = null;
         if (call.signature == null
                 || !call.signature.mayChangeArguments()

@@ -20,6 +20,7 @@ import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
@@ -204,8 +205,13 @@ public final class RequestDeduplicator {
     /** Replaces the content of result with the header of a stored result, to which the reply is then appended. */
     public void startResult(ByteWriter result, byte epoch, ClientCall call) {
         clearResult(result);
-        StoredResult.writeFingerprints(
-                result, epoch, call.fingerprint, call.getConstructedFingerprint(), LegacyLookups.hasLegacyId(call));
+        if (context.clusterVersion().getAsInt() >= ClusterVersions.V3) {
+            StoredResult.writeSipHashes(result, epoch, call.fingerprint, call.getConstructedFingerprint());
+        } else {
+            long sent = call.computeWeakFingerprint();
+            long constructed = call.constructedArguments == null ? sent : call.constructedArguments.weakFingerprint();
+            StoredResult.writeFingerprints(result, epoch, sent, constructed, LegacyLookups.hasLegacyId(call));
+        }
         if (call.homeRole == HomeRole.CHANGED_ARRAY_HOME) {
             StoredResult.writeDeclaredHomeTag(result, call.declaredHomeHash);
         } else if (call.homeRole == HomeRole.RECORDED_HOME) {

@@ -13,10 +13,12 @@ import java.util.OptionalLong;
  * Writes and reads the header of a request's stored result. The reader is reusable.
  *
  * <pre>
- * epoch:1 fingerprint:8 [CONSTRUCTED_TAG:1 fingerprint:8] [HOME_RECORD_TAG:1 functionId:4 | DECLARED_HOME_TAG:1 partitionHash:8] reply
+ * epoch:1 fingerprint:8 [CONSTRUCTED_TAG:1 fingerprint:8] [SIP_HASH_TAG:1]
+ * [HOME_RECORD_TAG:1 functionId:4 | DECLARED_HOME_TAG:1 partitionHash:8] reply
  * </pre>
  *
  * The first fingerprint is of the arguments as they were sent, and the second of those that the constructor made of them.
+ * They are SipHashes if the result has that tag, as it does from cluster version 3.
  * functionId is present if a home record points to the result. From cluster version 3, partitionHash replaces it if the record is in a declared home.
  * No reply starts with a tag. Layouts 1 to 3 wrote no tags,
  * and {@link LegacyFingerprints}.
@@ -25,12 +27,14 @@ final class StoredResult {
     private static final int CONSTRUCTED_TAG = 0x40;
     private static final int HOME_RECORD_TAG = 0x41;
     private static final int DECLARED_HOME_TAG = 0x42;
+    private static final int SIP_HASH_TAG = 0x43;
     private static final int NARROW_HEADER_BYTES = 1 + Integer.BYTES;
     private static final int UNTAGGED_HEADER_BYTES = 1 + Long.BYTES;
 
     private final ByteReader reader = new ByteReader();
     private long fingerprintMask;
     private boolean hasTags;
+    private boolean hasSipHashes;
     private long sentFingerprint;
     private long constructedFingerprint;
     private OptionalInt homeRecordFunctionId = OptionalInt.empty();
@@ -45,6 +49,11 @@ final class StoredResult {
             result.writeByte(CONSTRUCTED_TAG);
             result.writeLong(constructedFingerprint);
         }
+    }
+
+    static void writeSipHashes(ByteWriter result, byte epoch, long sentFingerprint, long constructedFingerprint) {
+        writeFingerprints(result, epoch, sentFingerprint, constructedFingerprint, false);
+        result.writeByte(SIP_HASH_TAG);
     }
 
     static void writeHomeRecordTag(ByteWriter result, int functionId) {
@@ -63,6 +72,7 @@ final class StoredResult {
         fingerprintMask = isWide ? -1 : Integer.toUnsignedLong(-1);
         sentFingerprint = isWide ? reader.readLong() : reader.readInt();
         constructedFingerprint = tryReadTag(CONSTRUCTED_TAG) ? reader.readLong() : sentFingerprint;
+        hasSipHashes = tryReadTag(SIP_HASH_TAG);
         homeRecordFunctionId = tryReadTag(HOME_RECORD_TAG) ? OptionalInt.of(reader.readInt()) : OptionalInt.empty();
         declaredHomeHash = tryReadTag(DECLARED_HOME_TAG) ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
         hasTags = reader.getPosition() - offset > UNTAGGED_HEADER_BYTES;
@@ -77,9 +87,13 @@ final class StoredResult {
                 || ((fingerprint ^ constructedFingerprint) & fingerprintMask) == 0;
     }
 
-    /** A result does not say which kind of fingerprint it has. The legacy kind is slower, and so is computed last. */
+    /** A result without tags does not say which kind of fingerprint it has. The legacy kind is slower, and so is computed last. */
     boolean matchesArguments(ClientCall call) {
-        if (hasFingerprint(call.fingerprint) || hasFingerprint(call.getConstructedFingerprint())) {
+        if (hasSipHashes) {
+            return hasFingerprint(call.fingerprint) || hasFingerprint(call.getConstructedFingerprint());
+        }
+        if (hasFingerprint(call.computeWeakFingerprint())
+                || (call.constructedArguments != null && hasFingerprint(call.constructedArguments.weakFingerprint()))) {
             return true;
         }
         return mayBeLegacy()
@@ -103,6 +117,9 @@ final class StoredResult {
     /** Starts another result of the same request. */
     void copyFingerprints(ByteWriter result) {
         writeFingerprints(result, (byte) 0, sentFingerprint, constructedFingerprint, false);
+        if (hasSipHashes) {
+            result.writeByte(SIP_HASH_TAG);
+        }
     }
 
     private boolean tryReadTag(int tag) {

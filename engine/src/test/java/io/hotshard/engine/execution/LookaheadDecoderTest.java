@@ -18,7 +18,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.CallFrame;
-import io.hotshard.protocol.Fingerprints;
+import io.hotshard.protocol.SipFingerprints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -118,7 +118,7 @@ final class LookaheadDecoderTest {
         assertEquals(ITEM.hashPartition(expectedCallId), call.selectedHomeHash);
         assertEquals(ITEM.hashPartition(expectedCallId + 1L), call.hintedPartitionHash);
         assertEquals(
-                Fingerprints.computeFingerprint(
+                SipFingerprints.computeFingerprint(
                         FUNCTION.getId(), frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength()),
                 call.fingerprint);
         assertEquals(new Item(expectedCallId), call.arguments);

@@ -8,8 +8,8 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.ConstructedArguments;
 import io.hotshard.protocol.CallFrame;
-import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.SipFingerprints;
 import io.hotshard.protocol.legacy.LegacyFingerprints;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,7 +45,7 @@ final class StoredResultTest {
         ClientCall call = new ClientCall();
         call.readHeader(null, frame, 0);
         call.argumentBytes = arguments.length;
-        call.fingerprint = Fingerprints.computeFingerprint(FUNCTION_ID, arguments, 0, arguments.length);
+        call.fingerprint = SipFingerprints.computeFingerprint(FUNCTION_ID, arguments, 0, arguments.length);
         return call;
     }
 }
