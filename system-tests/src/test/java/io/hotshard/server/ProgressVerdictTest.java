@@ -50,6 +50,20 @@ final class ProgressVerdictTest {
         cluster.admin.waitUntilHealthy(TIMEOUT);
     }
 
+    /** A shard without stored results writes nothing. */
+    @Test
+    void reportsIdleClusterWithStalledDisk() throws IOException {
+        cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of()).startAllNodes();
+        Duration duration = STALL_DURATION.plusSeconds(10);
+        cluster.admin.slowDisk(0, duration, duration);
+
+        ClusterStatus status = cluster.waitForStatus(
+                candidate -> candidate.shards().stream().allMatch(shard -> shard.health() == Health.UNAVAILABLE));
+
+        assertEquals(Health.UNAVAILABLE, status.verdict().health());
+        cluster.admin.waitUntilHealthy(TIMEOUT);
+    }
+
     @Test
     void reportsShardWhoseExecutorIsStalled() throws IOException {
         cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of()).startAllNodes();

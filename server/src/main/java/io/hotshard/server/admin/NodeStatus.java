@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param release null from a release that does not report it, as are clusterVersions and settings
  * @param settings the values that node.json or the cluster gives, by key
  * @param cachedDirectoryVersion that of the state on the node's disk, or null from a release that does not report it
- * @param clusterId null from a release that does not report it, as is rowMemoryBytes
+ * @param clusterId null from a release that does not report it, as are rowMemoryBytes and diskStalled
+ * @param diskStalled whether a small periodic write to the data directory has been unfinished for 10 s
  */
 public record NodeStatus(
         int nodeId,
@@ -45,7 +46,8 @@ public record NodeStatus(
         @Nullable Map<String, Long> settings,
         @Nullable Long cachedDirectoryVersion,
         @Nullable UUID clusterId,
-        @Nullable Long rowMemoryBytes) {
+        @Nullable Long rowMemoryBytes,
+        @Nullable Boolean diskStalled) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

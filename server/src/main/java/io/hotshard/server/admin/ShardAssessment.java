@@ -97,6 +97,7 @@ final class ShardAssessment {
         return replica.verified()
                 && report != null
                 && !report.lacksApplication()
+                && !hasStalledDisk(replica)
                 && report.findShard(shardId)
                         .filter(status -> !status.progress().diskFull())
                         .isPresent()
@@ -260,7 +261,14 @@ final class ShardAssessment {
                     "refuses writes: the clocks of nodes " + lateNodeIds + " are more than "
                             + ShardMetadata.MAX_ID_LEAD_MS + " ms behind this machine's");
         }
-        if (status.progress().commitStalled()) {
+        List<Integer> stalledNodeIds = selectNodeIds(this::hasStalledDisk);
+        if (!stalledNodeIds.isEmpty()) {
+            summary =
+                    summary.withProblem(Health.DEGRADED, "the disks of nodes " + stalledNodeIds + " complete no write");
+        }
+        if (status.progress().commitStalled()
+                || (!stalledNodeIds.isEmpty()
+                        && !isMajority(selectNodeIds(replica -> replica.hasOpenState() && !hasStalledDisk(replica))))) {
             summary = summary.withProblem(Health.UNAVAILABLE, "commits nothing; check the disks of its nodes");
         } else if (status.progress().executorStalled()) {
             summary = summary.withProblem(
@@ -270,6 +278,11 @@ final class ShardAssessment {
         }
         Optional<String> conflict = describeConflict();
         return conflict.isPresent() ? summary.withProblem(Health.DEGRADED, conflict.get()) : summary;
+    }
+
+    private boolean hasStalledDisk(ReplicaSummary replica) {
+        NodeStatus report = reportsByNodeId.get(replica.nodeId());
+        return report != null && Boolean.TRUE.equals(report.diskStalled());
     }
 
     /** A shard's time follows a majority of its clocks, and it refuses a request ID that is too far ahead of that. */

@@ -68,7 +68,7 @@ public final class InjectedFaults {
         };
     }
 
-    private <T> Disk.Task<T> delayTask(Disk.Task<T> task) {
+    <T> Disk.Task<T> delayTask(Disk.Task<T> task) {
         return files -> {
             long endNs = Math.min(slowDiskEndNs, SystemClock.INSTANCE.getMonotonicNs() + diskDelayNs);
             while (isActive(endNs)) {

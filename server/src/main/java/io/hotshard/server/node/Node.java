@@ -382,7 +382,8 @@ public final class Node implements AutoCloseable {
                 platform.getConfig().settings(),
                 runtime.getCachedVersion(),
                 config.cluster().id(),
-                config.getSetting(Setting.ROW_MEMORY_BYTES));
+                config.getSetting(Setting.ROW_MEMORY_BYTES),
+                platform.isDiskStalled());
     }
 
     /** Only a leader has followers. */

@@ -55,6 +55,7 @@ final class ServerPlatform implements NodePlatform {
     private final InjectedFaults faults = new InjectedFaults();
     private final CpuMeter cpuMeter;
     private final CpuSpeedMeter speedMeter;
+    private final DiskProbe diskProbe;
     private final AgentThread agentThread;
     private final ThreadDisk agentDisk;
     private final NodeRuntime runtime;
@@ -102,6 +103,7 @@ final class ServerPlatform implements NodePlatform {
         directoryPublisher = new DirectoryPublisher(
                 runtime.getDispatcher(), runtime.getState().getDirectory());
         speedMeter = new CpuSpeedMeter(name + "-cpu", loops.getLoops());
+        diskProbe = new DiskProbe(name + "-disk-probe", agentDisk.getFileSystem(), faults);
     }
 
     NodeRuntime getRuntime() {
@@ -145,6 +147,10 @@ final class ServerPlatform implements NodePlatform {
         return speedMeter;
     }
 
+    boolean isDiskStalled() {
+        return diskProbe.isStalled();
+    }
+
     InjectedFaults getFaults() {
         return faults;
     }
@@ -160,6 +166,7 @@ final class ServerPlatform implements NodePlatform {
     /** Returns when the agent and all replicas have stopped using the data directory. */
     void stopRuntime() {
         speedMeter.close();
+        diskProbe.close();
         agentThread.stopThread();
         agentDisk.stopTasks();
         CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
