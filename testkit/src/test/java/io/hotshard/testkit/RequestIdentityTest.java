@@ -10,6 +10,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.KeySelector;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
@@ -27,6 +28,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The two fingerprints of a result, and the home records of a function with a computed home. */
 final class RequestIdentityTest {
@@ -169,6 +172,24 @@ final class RequestIdentityTest {
                 1,
                 SchemaComparison.findProblems(List.of(COMPUTED_SCHEMA), COMPUTED_SCHEMA, declared, true)
                         .size());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a constant String home counts as computed", withExceptions = AssertionFailedError.class)
+    void refusesAnotherConstantStringHome() {
+        Schema first = describeKeyedFunction(_ -> "invoices");
+        Schema second = describeKeyedFunction(_ -> "receipts");
+
+        assertNotEquals(List.of(), SchemaComparison.findProblems(List.of(first), first, second, true));
+    }
+
+    private static Schema describeKeyedFunction(KeySelector<Seats> selector) {
+        return createCatalog(
+                        1,
+                        TransactionFunction.define("takeSeats", Seats.class, Empty.class)
+                                .homeInKey(TallyApplication.KIND, selector)
+                                .writes((_, _) -> Result.ok()))
+                .getSchema();
     }
 
     private static <A extends Record> TransactionFunction<A, Empty> defineSeatFunction(Class<A> argumentType) {
