@@ -25,9 +25,9 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ClusterVersions;
-import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
+import io.hotshard.protocol.SipFingerprints;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
@@ -106,6 +106,10 @@ final class CallDecoder {
 
     /** Returns false if call can need a home record and is not at that partition, and has been redirected there. */
     private boolean tryAssignHomeRole(ClientCall call, FunctionSignature signature, CallFrame frame) {
+        if (call.hasFlag(CallFlags.MAY_FORWARD) && clusterVersion.getAsInt() < ClusterVersions.V3) {
+            // The restore of release 0.4.0 assumes that a request has one home record.
+            call.flags &= ~CallFlags.MAY_FORWARD;
+        }
         boolean hasArrayHome = signature.hasArrayHome() && clusterVersion.getAsInt() >= ClusterVersions.V3;
         if (!(signature.hasComputedHome() || hasArrayHome) || signature.readOnly() || !hasRequestId(frame)) {
             return true;
@@ -266,7 +270,7 @@ final class CallDecoder {
     private void computeFingerprints(ClientCall call, CallFrame frame) {
         byte[] sent = frame.getArray();
         int offset = frame.getArgumentOffset();
-        call.fingerprint = Fingerprints.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
+        call.fingerprint = SipFingerprints.computeFingerprint(call.getFunctionId(), sent, offset, call.argumentBytes);
         call.constructedArguments = null;
         if (call.signature == null
                 || !call.signature.mayChangeArguments()
