@@ -8,4 +8,4 @@
 
 **Cost.** The alert then names the other shards. The worker's log names the unreachable one.
 
-**Test.** `SpareShardRemovalTest.reportsNoTimeAfterTheFirstUseOfAShardThatItHasNeverRead`.
+**Test.** `ArchiveShardLifecycleTest.reportsNoTimeAfterTheFirstUseOfAShardThatItHasNeverRead`.

@@ -8,4 +8,4 @@
 
 **Cost.** A trailing field of the catalog. 0.4.0 ignores it, and so does not list the times of an ended abandonment.
 
-**Test.** `SpareShardRemovalTest.needsAnAbandonedShardAgainOnceItsIdHasReplicas`.
+**Test.** `ArchiveShardLifecycleTest.needsAnAbandonedShardAgainOnceItsIdHasReplicas`.

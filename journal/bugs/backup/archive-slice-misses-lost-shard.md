@@ -8,4 +8,4 @@
 
 **Cost.** With several slices, each worker reads one other slice's last checkpoint every 2 s.
 
-**Test.** `SpareShardRemovalTest.continuesAfterTheLossOfAShardWhoseUseOnlyOtherSlicesHaveRecorded`.
+**Test.** `ArchiveShardLifecycleTest.continuesAfterTheLossOfAShardWhoseUseOnlyOtherSlicesHaveRecorded`.

@@ -9,4 +9,4 @@ meanwhile listed times without that shard's acknowledged writes, which the simul
 
 **Cost.** While a slice has a lost shard or one without ranges, its worker asks the directory's members for their status once a second.
 
-**Test.** The two `SpareShardRemovalTest.archivesNoTimeWithoutTheWritesOf...` tests.
+**Test.** The two `ArchiveShardLifecycleTest.archivesNoTimeWithoutTheWritesOf...` tests.

@@ -9,4 +9,4 @@ gets the chain's last time. The directory alone is no proof, since the worker ca
 
 **Cost.** One more barrier a second while a slice has a shard without ranges. The proof is in memory, so a worker that starts after the nodes have stopped still waits for their removal.
 
-**Test.** `SpareShardRemovalTest.archivesEveryTimeWhileTheNodesOfASpareShardAreStopped`.
+**Test.** `ArchiveShardLifecycleTest.archivesEveryTimeWhileTheNodesOfASpareShardAreStopped`.

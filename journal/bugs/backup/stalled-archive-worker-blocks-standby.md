@@ -9,4 +9,4 @@ a supervisor can restart the same worker before the standby notices.
 
 **Cost.** If the shard itself is down, its return can find up to 10 s more lag, and two workers alternate every 70 s, which restarts unfinished bases.
 
-**Test.** `SpareShardRemovalTest.pausesLongEnoughForATakeoverIfANeededShardStaysUnreadable`.
+**Test.** `ArchiveShardLifecycleTest.pausesLongEnoughForATakeoverIfANeededShardStaysUnreadable`.

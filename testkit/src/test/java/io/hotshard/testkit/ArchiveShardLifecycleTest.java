@@ -1,0 +1,268 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Preconditions.requireState;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.Archive;
+import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.protocol.Slice;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards are created, left spare, abandoned and lost while a worker archives them. */
+final class ArchiveShardLifecycleTest extends SpareShardFixture {
+    private static final int STANDBY_DETECTION_MS = 6_000;
+
+    private SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
+
+    /** Unless it is null, a worker gets it from every poll. */
+    private ClusterState outdatedState;
+
+    /** Unless it is null, the directory's leader gives it to a worker. */
+    private ClusterState restoredState;
+
+    private int unreachableShardId = -1;
+
+    /** The metric's value in a worker's last request to shard 0. */
+    private long reportedTimeMs;
+
+    @Test
+    void archivesEveryTimeWhileTheNodesOfASpareShardAreStopped() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            endIsolation(shardId);
+            runWorkerRounds(worker, 4);
+
+            RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
+            long stoppedMs = test.events.getWallTimeMs() + 1_000;
+            runWorkerRounds(worker, 10);
+            assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
+            RESERVED_NODE_IDS.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
+            runWorkerRounds(worker, 2 * TIMEOUT_MS / 1_000);
+
+            requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+            assertEquals(1, archive.readStatus().restorableIntervals().size());
+            assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
+        }
+    }
+
+    @Test
+    void archivesNoTimeWithoutTheWritesOfAShardThatAnOutdatedDirectoryLacks() throws IOException {
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            outdatedState = test.getState();
+            isolateOnReservedNodes();
+
+            assertArchivesWriteOnlyWithCurrentState(worker);
+        }
+    }
+
+    @Test
+    void archivesNoTimeWithoutTheWritesOfAShardThatAnOutdatedDirectoryShowsAsSpare() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            endIsolation(shardId);
+            runWorkerRounds(worker, 6);
+            outdatedState = test.getState();
+            unreachableShardId = shardId;
+            runWorkerRounds(worker, 4);
+            requireState(isolatePartition() == shardId, "the spare shard was not used again");
+
+            assertArchivesWriteOnlyWithCurrentState(worker);
+        }
+    }
+
+    @Test
+    void reportsNoTimeAfterTheFirstUseOfAShardThatItHasNeverRead() throws IOException {
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            unreachableShardId = test.getState().getDataShards().size();
+            isolateOnReservedNodes();
+            long writtenMs = incrementCounter();
+
+            runWorkerRounds(worker, 8);
+            assertTrue(reportedTimeMs < writtenMs, "reportedTimeMs=" + reportedTimeMs);
+
+            unreachableShardId = -1;
+            runWorkerRounds(worker, 4);
+            assertTrue(reportedTimeMs > writtenMs, "reportedTimeMs=" + reportedTimeMs);
+        }
+    }
+
+    @ParameterizedTest(name = "hasBase={0}")
+    @ValueSource(booleans = {false, true})
+    void pausesLongEnoughForATakeoverIfANeededShardStaysUnreadable(boolean hasBase) throws IOException {
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, hasBase ? 4 : 0);
+            unreachableShardId = shardId;
+            long writtenMs = incrementCounter();
+
+            assertTrue(measureLongestPauseMs(worker, 50_000) < STANDBY_DETECTION_MS);
+            assertTrue(measureLongestPauseMs(worker, 30_000) > STANDBY_DETECTION_MS);
+
+            unreachableShardId = -1;
+            assertTrue(measureLongestPauseMs(worker, 70_000) < STANDBY_DETECTION_MS);
+            assertRestoresCounter(hasBase ? writtenMs : test.events.getWallTimeMs() - 5_000);
+        }
+    }
+
+    @Test
+    void needsAnAbandonedShardAgainOnceItsIdHasReplicas() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        ClusterState stateWithReplicas = test.getState();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            incrementCounter();
+            endIsolation(shardId);
+            runWorkerRounds(worker, 4);
+            removeStoppedNodes(RESERVED_NODE_IDS);
+            requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+            runWorkerRounds(worker, 2);
+            long abandonedMs = test.events.getWallTimeMs();
+            runWorkerRounds(worker, 4);
+
+            outdatedState = stateWithReplicas;
+            long reusedMs = test.events.getWallTimeMs();
+            runWorkerRounds(worker, 6);
+
+            assertFalse(isListed(reusedMs + 500));
+            assertRestoresCounter(abandonedMs);
+        }
+    }
+
+    @Test
+    void continuesAfterTheLossOfAShardWhoseUseOnlyOtherSlicesHaveRecorded() throws IOException {
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        ClusterState copiedState = test.getState();
+        archive = new SimulatedArchive(test.cluster, 4, new SplittableRandom(1));
+        try (ArchiveWorker first = startWorker(new Slice(0, 4));
+                ArchiveWorker second = startWorker(new Slice(1, 4));
+                ArchiveWorker third = startWorker(new Slice(2, 4));
+                ArchiveWorker idle = startWorker(new Slice(3, 4))) {
+            List<ArchiveWorker> workers = List.of(first, second, third, idle);
+            for (ArchiveWorker worker : workers) {
+                runWorkerRounds(worker, 3);
+            }
+            endIsolation(isolateOnReservedNodes());
+            outdatedState = copiedState;
+            restoredState = copiedState;
+
+            long timeMs = 0;
+            for (int passCount = 0; passCount < 6; passCount++) {
+                timeMs = test.events.getWallTimeMs() - 4_000;
+                for (ArchiveWorker worker : workers) {
+                    runWorkerRounds(worker, 2);
+                }
+            }
+
+            assertTrue(isListed(timeMs), archive.readStatus().toString());
+        }
+    }
+
+    private ArchiveWorker startWorker() throws IOException {
+        return startWorker(Slice.ALL);
+    }
+
+    private ArchiveWorker startWorker(Slice slice) throws IOException {
+        BackupEnvironment environment = MethodWrapper.wrapMethod(
+                BackupEnvironment.class,
+                new ScriptedCommand(test.cluster, (_, shardId, request) -> {
+                    if (shardId == 0 && request instanceof ReadArchive read) {
+                        reportedTimeMs = read.archivedTimeMs();
+                    }
+                    if (shardId == unreachableShardId) {
+                        throw new IOException("the connection was refused");
+                    }
+                }),
+                "fetchState",
+                (_, call) -> outdatedState != null ? outdatedState : call.call());
+        return archive.startWorker(
+                MethodWrapper.wrapMethod(
+                        BackupEnvironment.class,
+                        environment,
+                        "fetchConfirmedState",
+                        (_, call) -> restoredState != null ? restoredState : call.call()),
+                ArchiveOptions.createDefault(slice, Long.MAX_VALUE),
+                () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
+    }
+
+    private void assertArchivesWriteOnlyWithCurrentState(ArchiveWorker worker) throws IOException {
+        long writtenMs = incrementCounter();
+        runWorkerRounds(worker, 8);
+        assertFalse(isListed(writtenMs));
+
+        outdatedState = null;
+        unreachableShardId = -1;
+        runWorkerRounds(worker, 6);
+        assertEquals(1, archive.readStatus().restorableIntervals().size());
+        assertRestoresCounter(writtenMs);
+    }
+
+    /** Runs worker for durationMs, and returns the longest time without a new log object. */
+    private long measureLongestPauseMs(ArchiveWorker worker, long durationMs) throws IOException {
+        long writeMs = test.events.getWallTimeMs();
+        long longestMs = 0;
+        for (long endMs = writeMs + durationMs; test.events.getWallTimeMs() < endMs; ) {
+            long sequence = Archive.openArchive(archive.store).findLastSequence(0);
+            runWorkerRounds(worker, 1);
+            longestMs = Math.max(longestMs, test.events.getWallTimeMs() - writeMs);
+            if (Archive.openArchive(archive.store).findLastSequence(0) > sequence) {
+                writeMs = test.events.getWallTimeMs();
+            }
+        }
+        return longestMs;
+    }
+
+    /** Returns a time after the acknowledgment. */
+    private long incrementCounter() {
+        test.cluster
+                .getRequests()
+                .executeRequest(
+                        INCREMENT,
+                        new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), ""));
+        test.events.runFor(500);
+        return test.events.getWallTimeMs();
+    }
+
+    private void assertRestoresCounter(long timeMs) throws IOException {
+        assertEquals(
+                1,
+                archive.takeCut(timeMs, 0)
+                        .exportTable(CounterApplication.COUNTERS)
+                        .size());
+    }
+
+    private boolean isListed(long timeMs) throws IOException {
+        return archive.readStatus().restorableIntervals().stream().anyMatch(interval -> interval.containsTime(timeMs));
+    }
+
+    private void runWorkerRounds(ArchiveWorker worker, int roundCount) throws IOException {
+        for (int count = 0; count < roundCount; count++) {
+            test.events.runFor(500);
+            worker.refreshDirectory();
+            worker.verifyObjects();
+            worker.copyBases();
+            worker.archiveLog();
+        }
+    }
+}
