@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["**/dist", "**/target", "eslint.config.js"] },
+  { ignores: ["**/dist", "**/target", "eslint.config.js", "reproductions"] },
   javascript.configs.recommended,
   typescript.configs.strictTypeChecked,
   {

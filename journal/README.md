@@ -34,11 +34,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Deleting a partition](design/delete-partition.md)
 - [Deploying an application](design/deploy.md)
 - [Waiting for witnesses, and nodes that never return](design/destroyed-nodes.md)
+- [When a replica may destroy its copy](design/destroying-copies.md)
 - [Auditing the tour day on its generators](design/distributed-audit.md)
 - [Early grants](design/early-grants.md)
 - [The executor and its batches](design/engine.md)
 - [Only a command lowers an expiry floor of a1e7bf5d](design/expiry-floor-reset.md)
 - [Checking the guarantees on real machines](design/fault-check.md)
+- [The change feed and loans](design/feed-and-loans.md)
 - [Asking former witnesses](design/former-witnesses.md)
 - [Recovering from a full disk](design/full-disk.md)
 - [Stopping a runaway function](design/function-guard.md)
@@ -161,19 +163,49 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ## Bugs
 
+### Access
+
+- [A restored node opened a backup session for a revoked token](bugs/access/backup-session-without-leader.md)
+- [Idle connections without a token made a node close valid ones](bugs/access/incomplete-heads.md)
+- [Incomplete TLS records took memory outside the budget](bugs/access/incomplete-tls-records.md)
+- [A caller without a token stopped a node](bugs/access/input-without-a-token.md)
+- [A revoked token's writes and commands committed](bugs/access/outdated-token-list.md)
+- [A revoked admin token disabled a function through a restored node](bugs/access/quarantine-of-revoked-token.md)
+- [A revoked token's queued calls executed after the command had returned](bugs/access/queued-calls-after-revocation.md)
+- [A returning node undid a revocation](bugs/access/returning-node-undoes-revocation.md)
+- [A revoked token kept an operator's limits on its connection](bugs/access/revoked-token-on-public-route.md)
+- [Bodies of one-byte chunks without a token stalled a node](bugs/access/small-chunks.md)
+- [Valid clients that connected at once closed each other's connections](bugs/access/split-heads.md)
+
 ### Backup
 
+- [An archive accepted another cluster if both files lacked `clusterId`](bugs/backup/archive-accepts-another-cluster.md)
+- [The archive fell behind with one slow follower](bugs/backup/archive-follows-slow-replica.md)
+- [The archive listed times that could not be restored](bugs/backup/archive-lists-unrestorable-times.md)
+- [The archive gave up log that a stopped replica had](bugs/backup/archive-skips-retained-log.md)
+- [The archive waited forever for a shard that restored copies lacked](bugs/backup/archive-waits-for-lost-shard.md)
+- [A stopped shard without ranges stopped the archive](bugs/backup/archive-waits-for-spare-shard.md)
+- [The archive's worker stopped without exiting](bugs/backup/archive-worker-stalls.md)
 - [A backup had the wrong schema or an empty jar part, or failed for a lost jar](bugs/backup/backup-application.md)
 - [A backup contained the images of moved ranges](bugs/backup/backup-contains-images.md)
 - [A backup gave up during a series of faults](bugs/backup/backup-gives-up-under-faults.md)
+- [A backup waited for a shard that had been abandoned](bugs/backup/backup-waits-for-abandoned-shard.md)
 - [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
 - [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
 - [A deposed leader ended the change feed with `HISTORY_LOST`](bugs/backup/deposed-leader-reports-lost-history.md)
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
+- [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
+- [The manual's `isolate` before a restore was refused](bugs/backup/isolate-before-restore.md)
 - [A backup did not restore into a cluster with the same options](bugs/backup/restore-exceeds-shard-memory.md)
+- [A backup did not fit an equal cluster whose replicas were placed differently](bugs/backup/restore-ignores-placement.md)
+- [The restore of a cut needed memory for deleted rows](bugs/backup/restore-loads-deleted-rows.md)
 - [Two overlapping restores lost rows](bugs/backup/restore-loads-former-owners.md)
 - [A restore omitted the shards that the controller had added](bugs/backup/restore-omits-added-shards.md)
+- [A restore resumed a paused function](bugs/backup/restore-resumes-paused-function.md)
 - [A repeated restore waited for an abandoned shard](bugs/backup/restore-waits-for-abandoned-shard.md)
+- [Restored results were expired after `settings set`](bugs/backup/restored-results-expire.md)
+- [A sliced restore left a new shard unavailable](bugs/backup/sliced-restore-leaves-shard-loading.md)
+- [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
 - [A cluster that a1e7bf5d had restored never served after the upgrade](bugs/backup/upgrade-of-restored-cluster.md)
 
 ### Clients
@@ -181,6 +213,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One call's field name failed all calls of a TypeScript client's batch](bugs/clients/batch-fails-for-one-call.md)
 - [Java calls and exports never completed](bugs/clients/calls-never-complete.md)
 - [Running clients did not learn of new nodes](bugs/clients/clients-miss-new-nodes.md)
+- [An `Error` in a watched result failed all calls of its client](bugs/clients/error-in-watched-result.md)
 - [A fast reader lost the end of a large response after a half-close](bugs/clients/half-close-truncates-fast-reader.md)
 - [A node that was added after the initial nodes had gone failed every HTTP call](bugs/clients/http-after-node-replacement.md)
 - [Over HTTP, an exception of the arguments' constructor was reported as the server's defect](bugs/clients/http-argument-exception.md)
@@ -189,6 +222,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A cold front end charged its JSON parsing to the application](bugs/clients/json-parsing-counts-as-cpu-time.md)
 - [Timeouts under overload made every client request the directory](bugs/clients/timeouts-request-directory.md)
 - [A half-close over TLS drops the response](bugs/clients/tls-half-close.md)
+- [Commands and clients kept the nodes of their start](bugs/clients/tools-keep-initial-nodes.md)
 - [A truncated error message ended in half a character](bugs/clients/truncation-splits-surrogates.md)
 - [The TypeScript client kept choosing a bad node](bugs/clients/typescript-bad-node.md)
 - [The TypeScript client dropped an argument that was a getter](bugs/clients/typescript-drops-getters.md)
@@ -196,6 +230,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A TypeScript client forgot the other nodes while its listed node was being removed](bugs/clients/typescript-forgets-nodes.md)
 - [After one failure, a TypeScript client sent all calls to nodes that it could not reach](bugs/clients/typescript-unreachable-spares.md)
 - [The TypeScript client dropped the path of httpUrl](bugs/clients/typescript-url-path.md)
+- [A watch reported the time of a result that its listener did not have](bugs/clients/watch-time-precedes-result.md)
+- [An HTTP watch with an unescaped key watched another row](bugs/clients/watch-with-unescaped-key.md)
 
 ### Clocks and ids
 
@@ -214,6 +250,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A slow link left a shard without a time](bugs/clocks-and-ids/slow-link-stops-time.md)
 - [One wrong clock set a shard's time through an outdated confirmed time](bugs/clocks-and-ids/stale-confirmed-time.md)
 - [A call saw the time from before a suspension](bugs/clocks-and-ids/stale-time-after-suspend.md)
+- [Time went back on a lent row after a stall of its owner](bugs/clocks-and-ids/stall-counts-as-skew.md)
 - [Transaction IDs did not increase in commit order](bugs/clocks-and-ids/transaction-ids-decrease.md)
 - [A transaction overwrote an imported row](bugs/clocks-and-ids/transaction-overwrites-imported-row.md)
 - [A request ID executed twice after an upgrade with clocks that were behind](bugs/clocks-and-ids/upgrade-with-slow-clocks.md)
@@ -229,19 +266,25 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One regular expression ended all three replicas](bugs/deploy/blocking-call-ends-nodes.md)
 - [A record with a component named like its codec failed to load](bugs/deploy/codec-name-collision.md)
 - [`deploy` refused a valid jar, and a repeated `restore` left HTTP on the wrong application](bugs/deploy/deploy-refuses-valid-jar.md)
+- [`deploy` succeeded while a shard ran the replaced code](bugs/deploy/deploy-succeeds-before-shards-switch.md)
 - [An ended quarantine applied again after the next deploy](bugs/deploy/ended-quarantine-returns.md)
 - [The upgrade from b3c411d could forget a version, and a retry executed twice](bugs/deploy/first-release-versions-missed.md)
 - [A node that had missed a deploy refused valid calls](bugs/deploy/front-end-misses-deploy.md)
+- [A node that had missed a deploy omitted appended result fields](bugs/deploy/front-end-omits-result-fields.md)
 - [A node without the application counted as healthy](bugs/deploy/healthy-without-application.md)
 - [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)
 - [A jar's services were not found, and a method named generate could not return null](bugs/deploy/jar-class-loading.md)
 - [Deployed jars were never deleted](bugs/deploy/jars-never-deleted.md)
 - [A request executed twice through a node that had missed a deploy](bugs/deploy/outdated-front-end-executes-twice.md)
 - [A node that could not load a deployed jar ran the replaced one, and counted as healthy](bugs/deploy/outdated-node-runs-replaced-version.md)
+- [A shard that had missed a deploy stored `INVALID_ARGUMENT` for a valid call](bugs/deploy/outdated-shard-stores-invalid-argument.md)
 - [A call's limits can leave a reflectively loaded class unusable](bugs/deploy/reflective-class-initialization.md)
 - [A retry executed twice during a rolling replacement of `application.jar`](bugs/deploy/replaced-jar-executes-twice.md)
+- [A replaced jar with missing classes was deployed to all nodes](bugs/deploy/replaced-jar-with-missing-classes.md)
 - [A scheduled call at the size limit could not reschedule itself after a deploy](bugs/deploy/reschedule-too-large-after-deploy.md)
 - [A retry executed twice after two restarts with a replaced jar](bugs/deploy/restart-forgets-reopened-jar.md)
+- [A node with an older disk executed a paused function](bugs/deploy/restored-node-executes-paused-function.md)
+- [A resume overtook the rollback on returning nodes](bugs/deploy/resume-overtakes-rollback.md)
 - [Retained jars filled the heap, and the nodes could not start again](bugs/deploy/retained-jars-exhaust-heap.md)
 - [A Java client's retry got the refusal of an HTTP attempt](bugs/deploy/retry-inherits-version-limit.md)
 - [The retry of an applied request was refused on some nodes](bugs/deploy/retry-refused-after-deploy.md)
@@ -250,6 +293,23 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The jar of an interrupted deploy stayed for ever](bugs/deploy/staged-jars-never-deleted.md)
 - [`status` omitted an interrupted deploy](bugs/deploy/status-omits-interrupted-deploy.md)
 - [For a minute after the upgrade, each write reloads earlier jars](bugs/deploy/upgrade-reloads-versions.md)
+- [After a rollback to the bundled application, a restart deployed the withdrawn jar](bugs/deploy/withdrawn-jar-returns-after-restart.md)
+
+### Feed
+
+- [The feed split and reordered transactions on borrowed rows](bugs/feed/borrowed-rows-split-and-reorder-transactions.md)
+- [The feed reported one write twice](bugs/feed/cached-row-repeats-a-put.md)
+- [A stream that was cut looked complete](bugs/feed/cut-stream-looks-complete.md)
+- [The Java feed skipped a page after an `Error` in its decoding](bugs/feed/error-in-decoding-skips-a-page.md)
+- [The order-sync example did not confirm an order that it first saw refunded](bugs/feed/example-skips-refunded-order.md)
+- [`--exit-when-idle` ended before an acknowledged change](bugs/feed/exit-before-an-acknowledged-change.md)
+- [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
+- [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
+- [An outdated directory made the feed report lost history](bugs/feed/outdated-directory-reports-lost-history.md)
+- [A node that had missed a deploy ended a feed of a new table](bugs/feed/outdated-node-refuses-a-new-table.md)
+- [The feed read suspended and partly restored shards](bugs/feed/reads-shards-that-serve-nothing.md)
+- [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
+- [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
 
 ### Loans
 
@@ -270,6 +330,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A range move does not end while over 256 KiB of its changes are in flight](bugs/loans/move-never-freezes-at-high-write-rate.md)
 - [A large outbox ended every later leader of its shard](bugs/loans/outbox-crash-loop.md)
 - [A stream of calls with a random key kept the partition lock held](bugs/loans/random-key-calls-hold-partition-lock.md)
+- [A row was lent to an abandoned shard, and never returned](bugs/loans/row-lent-to-abandoned-shard.md)
+- [A scan returned, or failed on, a lent row whose deletion was acknowledged](bugs/loans/scan-uses-outdated-lent-row.md)
 - [A call with a slower owner timed out beside calls with a fast one](bugs/loans/slower-owner-starves-behind-fast-calls.md)
 
 ### Memory
@@ -329,6 +391,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
 - [Two failures in a row erased the hot partition](bugs/operations/hot-partition-forgotten.md)
 - [A hot partition showed no errors during an overload](bugs/operations/hot-partition-omits-refusals.md)
+- [An idle cluster with hung disks was `HEALTHY`](bugs/operations/idle-cluster-with-hung-disks.md)
 - [`import` stored 110 of 1,000 rows, and other values than its file had](bugs/operations/import-misreads-tab-separated-files.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
@@ -340,6 +403,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A node was ready while its replicas were rejoining](bugs/operations/ready-before-verification.md)
 - [No partition was hot while most of its calls were refused](bugs/operations/refused-partition-not-hot.md)
 - [A node that returned after its repair stopped creating replicas](bugs/operations/removal-check-never-ends.md)
+- [`remove-node` with two arbiters stopped the directory for good](bugs/operations/removal-with-two-arbiters-destroys-directory.md)
 - [The next owner of a removed node's address could end nodes](bugs/operations/removed-address-ends-nodes.md)
 - [A repeated `remove-node` failed on a local cluster](bugs/operations/repeated-local-removal.md)
 - [`delete-partition` deleted the scheduled calls of another partition with the same hash](bugs/operations/scheduled-calls-of-shared-hash.md)
@@ -359,6 +423,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
 - [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
+- [`recover` omitted lost transaction IDs after fast clocks](bugs/recovery/fast-clocks-hide-lost-ids.md)
 - [`recover` reported an intact range as lost](bugs/recovery/intact-range-reported-as-lost.md)
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
@@ -367,6 +432,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`recover` overwrote a replica that was still loading](bugs/recovery/recover-overwrites-loading-replica.md)
 - [A partition could not be isolated again after a refused `--undo`](bugs/recovery/refused-undo-cannot-be-revoked.md)
 - [Copies of removed nodes served a second history without a report](bugs/recovery/removed-copies-unreported.md)
+- [A running replica without files blocked the election and `recover`](bugs/recovery/removed-files-block-recovery.md)
 - [A restored shard served its old state while `status` was healthy](bugs/recovery/restored-shard-serves.md)
 - [First-start markers created an existing shard again](bugs/recovery/shard-founded-again.md)
 
@@ -375,11 +441,16 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An arbiter that had opened on a full disk refused its checkpoint for ever](bugs/replication/arbiter-refuses-checkpoint.md)
 - [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
 - [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
+- [A damaged `durable-end` hid the damage to a sole replica's last commit](bugs/replication/damaged-durable-end-hides-lost-commit.md)
+- [Removals and forced recoveries destroyed entries on weak evidence](bugs/replication/deletions-on-weak-evidence.md)
+- [After a full restart, a follower without space blocks its shard](bugs/replication/full-follower-blocks-full-restart.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)
 - [Leaders moved to slow nodes, and stayed there](bugs/replication/leaders-move-to-slow-nodes.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
+- [Calls within all limits built entries that nothing could read](bugs/replication/oversized-entries.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
+- [Removed replicas stayed for good, and kept their nodes unready](bugs/replication/removed-replicas-never-deleted.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)
 - [A restarted replica won the election, and then replayed its log](bugs/replication/replaying-leader.md)
 - [A resumed deletion removed the files of a new replica](bugs/replication/resumed-deletion-removes-a-new-replica.md)
@@ -395,11 +466,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Clients changed values silently](bugs/requests/changed-values.md)
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
+- [The numbered-seats example released seats under another fan ID](bugs/requests/example-releases-seats-of-another-fan.md)
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
 - [A reused request ID with a negated `long` got the first result](bugs/requests/fingerprint-of-negated-word.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
 - [`HIGH` calls of a large crowd waited for credit and for answers](bugs/requests/high-priority-latency.md)
 - [A shard recovered late from an overload of slow `HIGH` calls](bugs/requests/high-priority-overload.md)
+- [A change of a computed home failed valid requests for good](bugs/requests/home-change-fails-recorded-request.md)
 - [A deploy that declares a new home partition refuses valid HTTP calls](bugs/requests/home-change-refuses-calls.md)
 - [A Java retry of an HTTP call got a conflict](bugs/requests/java-retry-of-http-call-conflicts.md)
 - [One large scheduled call made every backup impossible to restore](bugs/requests/large-scheduled-call.md)
@@ -408,7 +481,9 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Behind a proxy that repeats requests, an applied call ended with NOT_APPLIED](bugs/requests/proxy-retry-not-applied.md)
 - [A retry executed twice after a deploy that ended a quarantine](bugs/requests/quarantined-constructor-skips-lookup.md)
 - [A deploy that changed a read's home made Java clients time out](bugs/requests/read-home-change.md)
+- [A refund to a deleted wallet was rejected, or made its amounts negative](bugs/requests/refund-to-deleted-wallet.md)
 - [The retry of an applied request was reported as not applied](bugs/requests/refusal-stored-in-old-home.md)
+- [A refused batch reported the cancellation of a committed write as not applied](bugs/requests/refused-batch-with-cancellation.md)
 - [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
 - [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)
 - [A retry through another kind of client got REQUEST_ID_CONFLICT](bugs/requests/retry-conflicts-between-clients.md)
@@ -417,9 +492,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Scheduled calls never ran after a deploy had changed their home](bugs/requests/scheduled-call-stranded-by-home-change.md)
 - [A new section name got SECTION_EXISTS](bugs/requests/section-name-collision.md)
 - [A section name of 100 characters was refused](bugs/requests/section-name-length.md)
+- [A reused request ID with constructed arguments got the first result](bugs/requests/solved-fingerprint.md)
 - [A stack overflow in a constructor counted as a refusal of the arguments](bugs/requests/stack-overflow-skips-lookup.md)
 - [Old refusals by another cluster failed a Java client's later calls](bugs/requests/stale-refusals.md)
 - [A `transferFunds` retry that changed only `home` paid twice](bugs/requests/transfer-home.md)
+- [The tutorial's `restockItem` made the stock negative](bugs/requests/tutorial-overflows-stock.md)
 
 ### Storage
 
@@ -428,12 +505,15 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
 - [A full disk and a power loss left a shard without a leader](bugs/storage/discard-blocks-restart.md)
 - [A completely full file system prevented the discard of a checkpoint](bugs/storage/discard-marker-needs-space.md)
+- [A disk task before the detection of removed files dropped the rows in memory](bugs/storage/disk-task-before-detected-removal.md)
 - [Accepted settings kept a node from starting](bugs/storage/large-segment.md)
 - [The log filled a disk for good](bugs/storage/log-fills-disk.md)
 - [A log without its checkpoint was deleted with the only copy of a commit](bugs/storage/log-without-checkpoint-deleted.md)
 - [A replica without space for two checkpoints stayed behind, or stayed full](bugs/storage/no-space-for-two-checkpoints.md)
 - [A leader's failed read for an empty follower stopped the shard](bugs/storage/read-fault-stops-shard.md)
 - [A follower that refused a checkpoint never deleted its expired results](bugs/storage/refused-transfer-gets-no-expiry-floor.md)
+- [A rebuilt replica kept its old files without a report](bugs/storage/renamed-files-unreported.md)
+- [An unreadable follower deleted the second copy of acknowledged writes](bugs/storage/unreadable-replica-deletes-second-copy.md)
 - [The warm-up filled the real node's disk](bugs/storage/warm-up-fills-disk.md)
 
 ### Tests

@@ -48,10 +48,29 @@ It cannot find a format change that lacks a version. Only a run against the prev
 
 [A run between two real builds](../measurements/rolling-upgrades.md) has the figures. The simulated operator finalizes at random times. The simulator has no sockets, so `ClusterVersionTest` covers the handshake and the announcement.
 
+## Version 3
+Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, which would have needed a conversion step for the directories that 0.4.0 has not finalized, and for all earlier ones. Keeping it costs two branches.
+
+| Behind version 3 | Why 0.4.0 cannot take part |
+|---|---|
+| `RebuildRequest`, `RebuildPermit`, `Recipient.OUTDATED_REPLICA` and the history row `SHARED_TERM` | New messages |
+| Log entries above 30 MiB | Its followers refuse them |
+| Loan updates in the feed's pages, and cursor format 2 | A rollback could not continue the cursor |
+| The revision of the paused functions in a shard's metadata | Its leaders would not keep it current |
+| Home records of `byte[]` homes, forwarded home records, and the result tags 0x42 and 0x43 | It would redirect such calls back, and misread such results |
+
+Other changes need no version, because 0.4.0 ignores them or never gets them:
+
+- The frame `TOKEN_LIST` goes only to a peer whose `HELLO` supports version 3, so revocation holds between upgraded nodes before finalization.
+- A forwarding client's `HELLO`, the feed's requests, an import's call and result, and an archive's catalog have trailing fields. A node's status has optional ones.
+- An archive has the objects `damaged/*` and `cluster-id`, and a backup the attachment `paused-functions.txt`.
+- The version of a setting can skip ahead.
+
+The simulator gives each node a version that travels with its frames. Every fourth seed starts at version 1 or 2.
+
 ## Rules for the next release
-1. At the first change of a format or protocol rule, add `V3`, support 2 to 3, and remove the code that writes `V1`. Stored formats keep their readers.
-2. Branch on `NodeHost.getClusterVersion()`. Write nothing new before, not even a key of `node.json`, a setting's name or a token scope.
+1. At the first change of a format or protocol rule, add `V4`. Keep supporting every version that the previous release can leave in a data directory.
+2. Branch on `NodeHost.getClusterVersion()`, or in a replica on `ShardEnvironment.clusterVersion()`. Write nothing new before, not even a key of `node.json`, a setting's name or a token scope.
 3. Without a new version, `HELLO` can gain trailing fields, and a node's status optional ones, but no constant of an enum. Nodes and commands of the older release parse both.
 4. Send a client a new frame only if its `HELLO` supports it. Relays forward clients' frames, so a new client frame also needs the active version.
 5. Backups and archives are written by the command, which is upgraded before finalization. They too must keep the old format until then, or a rollback could not read them.
-6. A directory that is marked 1 is refused by a release that supports 2 to 3. To open it after a full stop, that release needs an explicit conversion step, which does not exist yet.
