@@ -76,10 +76,13 @@ class HotshardClientTest {
     void watchesReadUntilClientCloses() throws InterruptedException {
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
         long startNs = System.nanoTime();
+        CompletableFuture<Watch> startedWatch = new CompletableFuture<>();
+        CompletableFuture<Long> pollNsInListener = new CompletableFuture<>();
         Watch watch =
                 client.watchFunction(EchoApplication.READ, MESSAGE, Duration.ofMillis(100), new WatchListener<>() {
                     @Override
                     public void handleResult(Result<Message> result) {
+                        pollNsInListener.complete(startedWatch.join().getLastPollStartNs());
                         events.add(result.getValue());
                     }
 
@@ -88,10 +91,11 @@ class HotshardClientTest {
                         events.add(error.getErrorCode());
                     }
                 });
+        startedWatch.complete(watch);
         assertEquals(MESSAGE, events.take());
-        long firstPollNs = watch.getLastPollStartNs();
+        long firstPollNs = pollNsInListener.join();
         assertTrue(firstPollNs - startNs >= 0 && System.nanoTime() - firstPollNs >= 0, "firstPollNs=" + firstPollNs);
-        while (watch.getLastPollStartNs() == firstPollNs) {
+        while (watch.getLastPollStartNs() <= firstPollNs) {
             Thread.sleep(10);
         }
         client.close();
