@@ -10,6 +10,7 @@ import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,7 +43,8 @@ final class S3ObjectStoreTest {
 
     @BeforeEach
     void startServer() throws IOException {
-        server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::handleRequest);
         server.start();
         String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
         S3Client client = S3Client.builder()
