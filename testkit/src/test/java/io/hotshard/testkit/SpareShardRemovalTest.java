@@ -199,6 +199,30 @@ final class SpareShardRemovalTest {
                         .awaitCount());
     }
 
+    @Test
+    void keepsSpareShardUntilItsLastReturnHasCommitted() {
+        int shardId = isolateOnReservedNodes();
+        long partitionId = findPartitionId(1);
+        int ownerShardId = test.getState()
+                .getOwner(CounterApplication.PARTITION.hashPartition(partitionId))
+                .shardId();
+        ScriptedNetwork network = createNetwork();
+        HeldFrames returns = network.holdMessages(Return.class);
+        sendIncrement(shardId, new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(partitionId, 0)), ""))
+                .awaitCount();
+        returns.waitForFrames(1);
+        HeldFrames replication = network.holdReplication(ownerShardId);
+
+        returns.releaseFrames();
+        test.events.runFor(20);
+
+        requireState(getLeaderStatus(ownerShardId).engine().lentRowCount() == 0, "the return was not applied");
+        assertEquals(List.of(shardId), getLeaderStatus(ownerShardId).engine().borrowerShardIds());
+        replication.releaseFrames();
+        test.events.runFor(RECOVERY_DURATION_MS);
+        assertEquals(List.of(), getLeaderStatus(ownerShardId).engine().borrowerShardIds());
+    }
+
     @ParameterizedTest(name = "canOpen={0}")
     @ValueSource(booleans = {true, false})
     void deletesReplicaThatMissedTheDepartureOfItsRange(boolean canOpen) {

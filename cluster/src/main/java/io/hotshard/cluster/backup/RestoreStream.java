@@ -66,7 +66,10 @@ final class RestoreStream {
 
     /** Returns once all chunks have committed. counter receives the bytes that have been handled. */
     void loadShard(LongConsumer counter) throws IOException {
-        EffectSink chunks = new HomeRecordRestorer((partitionHash, _) -> openChunk(partitionHash));
+        // Shards skip the chunks that they have, so a restore that release 0.4.0 began must continue with the same
+        // ones.
+        EffectSink chunks =
+                new HomeRecordRestorer(!restoreId.mergesChanges(), (partitionHash, _) -> openChunk(partitionHash));
         TaskRunner.Task<Integer> sender = byteCount -> {
             sendChunks();
             if (byteCount > 0) {

@@ -177,6 +177,11 @@ public final class CommitPipeline {
         return openBatchNumber;
     }
 
+    /** Returns the number of the oldest batch that has yet to commit, which can be the open one. */
+    public long getFirstUncommittedBatchNumber() {
+        return openBatchNumber - batchesInFlight.size();
+    }
+
     /** Returns the ID counter of this term's last committed batch, or 0 before the first. */
     public long getCommittedLastId() {
         return committedLastId;

@@ -2,6 +2,7 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +62,10 @@ final class Lender {
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
+    /** The batch that has last ended a loan to each shard. */
+    private final Long2LongHashMap endBatchNumbersByShardId = new Long2LongHashMap(-1);
+
+    private final CommitPipeline pipeline;
     private final OwnedRows ownedRows;
     private final LentPartitions lentPartitions;
     private final List<OwnedRow> returnedRows = new ArrayList<>();
@@ -88,14 +94,15 @@ final class Lender {
     Lender(
             ShardLinks links,
             Ownership ownership,
-            EffectWriter effects,
+            CommitPipeline pipeline,
             ShardMetadata metadata,
             LendingEpochs epochs,
             CallTimestamps timestamps,
             WriteLimits limits) {
         this.links = links;
         this.ownership = ownership;
-        this.effects = effects;
+        this.pipeline = pipeline;
+        this.effects = pipeline.getEffects();
         this.rows = effects.getRows();
         this.ownedRows = new OwnedRows(this, rows);
         this.lentPartitions = new LentPartitions(this, timestamps);
@@ -159,8 +166,14 @@ final class Lender {
         return loansById.values().stream().flatMap(Loan::streamLentKeys);
     }
 
+    /** Includes a shard until the end of its last loan has committed, since the next leader can need its return again. */
     Stream<Integer> streamBorrowerShardIds() {
-        return loansById.values().stream().map(loan -> loan.borrowerShardId);
+        return Stream.concat(
+                loansById.values().stream().map(loan -> loan.borrowerShardId),
+                endBatchNumbersByShardId.keySet().stream()
+                        .filter(shardId -> endBatchNumbersByShardId.get(shardId.longValue())
+                                >= pipeline.getFirstUncommittedBatchNumber())
+                        .map(Long::intValue));
     }
 
     long findOldestLoanId(ShardRange range) {
@@ -614,6 +627,7 @@ final class Lender {
         if (loan.rowMask == 0) {
             loansById.remove(loan.loanId);
             loanCountsByShardId.decrementAndGet(loan.borrowerShardId);
+            endBatchNumbersByShardId.put(loan.borrowerShardId, pipeline.getOpenBatchNumber());
             ownedRows.removeLoan(loan);
             effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
         } else {

@@ -75,7 +75,7 @@ public final class LoanManager {
         this.timestamps = new CallTimestamps(links.getLocalShardId(), context.clock());
         this.fences = new Fences(links, pipeline, metadata, context.writeLimits());
         this.epochs = new LendingEpochs(pipeline, metadata, ownership);
-        this.lender = new Lender(links, ownership, effects, metadata, epochs, timestamps, context.writeLimits());
+        this.lender = new Lender(links, ownership, pipeline, metadata, epochs, timestamps, context.writeLimits());
         this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond(), hasArbiter);
         this.incomingReturns =
                 new IncomingReturns(links, lender, fences, context.heap().openAccount(HeapPool.LINK_RECEIVES));

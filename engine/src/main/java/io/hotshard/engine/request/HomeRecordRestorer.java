@@ -12,11 +12,14 @@ import java.util.OptionalLong;
  * commits first, but on another shard, whose copy can end earlier. So the backup can lack a request's first or second record.
  */
 public final class HomeRecordRestorer implements EffectRouter {
+    private final boolean keepsRecords;
     private final EffectRouter target;
     private final StoredResult stored = new StoredResult();
     private final ByteWriter homeRecord = new ByteWriter();
 
-    public HomeRecordRestorer(EffectRouter target) {
+    /** With keepsRecords, it passes on the backup's records too, and so produces the same effects as release 0.4.0. */
+    public HomeRecordRestorer(boolean keepsRecords, EffectRouter target) {
+        this.keepsRecords = keepsRecords;
         this.target = target;
     }
 
@@ -29,7 +32,7 @@ public final class HomeRecordRestorer implements EffectRouter {
     public void addResult(
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
         stored.readHeader(result, offset, length);
-        if (result[stored.getReplyOffset()] == ReplyFrame.HOME_REDIRECT) {
+        if (!keepsRecords && result[stored.getReplyOffset()] == ReplyFrame.HOME_REDIRECT) {
             return;
         }
         target.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);

@@ -8,6 +8,7 @@ import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.ReplyFrame;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +28,7 @@ final class HomeRecordRestorerTest {
         result.writeBytes(new byte[] {ReplyFrame.RESULT, 0});
         BatchFormat restored = new BatchFormat();
 
-        addResult(new HomeRecordRestorer((_, _) -> restored), HOME_HASH, result);
+        addResult(new HomeRecordRestorer(false, (_, _) -> restored), HOME_HASH, result);
 
         BatchFormat expected = new BatchFormat();
         addResult(expected, HOME_HASH, result);
@@ -50,9 +51,22 @@ final class HomeRecordRestorerTest {
         homeRecord.writeBytes(new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, HOME_HASH).encodeReply());
         BatchFormat restored = new BatchFormat();
 
-        addResult(new HomeRecordRestorer((_, _) -> restored), HOME_HASH + 1, homeRecord);
+        addResult(new HomeRecordRestorer(false, (_, _) -> restored), HOME_HASH + 1, homeRecord);
 
         assertArrayEquals(new BatchFormat().takeBatch(), restored.takeBatch());
+    }
+
+    @Test
+    void keepsHomeRecordInRestoreThatEarlierReleaseBegan() {
+        ByteWriter homeRecord = startResult();
+        homeRecord.writeBytes(new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, HOME_HASH).encodeReply());
+        BatchFormat restored = new BatchFormat();
+
+        addResult(new HomeRecordRestorer(true, (_, _) -> restored), HOME_HASH + 1, homeRecord);
+
+        BatchFormat expected = new BatchFormat();
+        addResult(expected, HOME_HASH + 1, homeRecord);
+        assertArrayEquals(expected.takeBatch(), restored.takeBatch());
     }
 
     private static ByteWriter startResult() {
