@@ -45,6 +45,13 @@ public final class LargeEntryApplication implements Application {
                     "deleteDocuments", Range.class, Receipt.class)
             .homeInKey(OWNER, _ -> OWNER_ID)
             .writes(LargeEntryApplication::deleteDocuments);
+    static final TransactionFunction<Range, Receipt> SCHEDULE_DELETION = TransactionFunction.define(
+                    "scheduleDeletion", Range.class, Receipt.class)
+            .homeInKey(OWNER, _ -> OWNER_ID)
+            .writes((context, range) -> {
+                context.schedule(context.getTimeMs() + 10, DELETE_DOCUMENTS, range);
+                return Result.ok(new Receipt(context.getTransactionId()));
+            });
     static final TransactionFunction<Mail, Receipt> SAVE_MAIL = TransactionFunction.define(
                     "saveMail", Mail.class, Receipt.class)
             .homeIn(USER, Mail::senderId)
@@ -96,6 +103,6 @@ public final class LargeEntryApplication implements Application {
 
     @Override
     public List<TransactionFunction<?, ?>> getFunctions() {
-        return List.of(PUT_DOCUMENTS, DELETE_DOCUMENTS, SAVE_MAIL);
+        return List.of(PUT_DOCUMENTS, DELETE_DOCUMENTS, SCHEDULE_DELETION, SAVE_MAIL);
     }
 }

@@ -101,6 +101,10 @@ public final class BatchFormat implements EffectSink {
         writeEffect(scratchEffect.setValue(RESULT, offset, length), result);
     }
 
+    void ensureCapacity(int byteCount) {
+        writer.ensureCapacity(byteCount + MIN_FREE_BYTES);
+    }
+
     /** Requires that the batch is empty or taken, and that maxBytes exceeds MIN_FREE_BYTES. */
     void trimBuffer(int maxBytes) {
         writer.clearAndTrim(maxBytes);

@@ -133,6 +133,11 @@ public final class EffectWriter implements EffectSink {
         batch.deleteRow(partitionHash, tableId, firstKey, secondKey, originals, 0, originals.length);
     }
 
+    /** Grows the open batch once for byteCount further bytes, where repeated doubling would allocate up to four times as much. */
+    public void ensureCapacity(int byteCount) {
+        batch.ensureCapacity(byteCount);
+    }
+
     /** Returns the bytes that the deletion of a row would log besides its effect's header. */
     public int measureOriginalKeys(KeyView key) {
         return originalKeys.readOriginals(key.partitionHash, key.tableId, key.firstKey, key.secondKey).length;

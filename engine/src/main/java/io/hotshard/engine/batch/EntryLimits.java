@@ -21,7 +21,7 @@ public record EntryLimits(IntSupplier clusterVersion) {
     /** A node of release 0.4.0 needs the entry in one frame, with up to 1 MiB of earlier entries. */
     private static final int MAX_V2_ENTRY_BYTES = Frames.MAX_NODE_FRAME_BYTES - 2 * 1024 * 1024;
 
-    private static final int MAX_V3_ENTRY_BYTES = 72 * 1024 * 1024;
+    public static final int MAX_V3_ENTRY_BYTES = 72 * 1024 * 1024;
 
     /** Returns whether a call's effects must not exceed MAX_V2_CALL_BYTES. */
     public boolean limitsCallBytes() {

@@ -7,6 +7,7 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.request.RequestDeduplicator;
+import io.hotshard.engine.transaction.DeletionAdmission;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
@@ -27,6 +28,7 @@ final class ClientCallRunner {
     private final HomePartitionCache homes;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
+    private final DeletionAdmission deletions;
     private final ParkedCalls parkedCalls;
     private final ClientCallParker parker;
     private final IdDependentKeys idDependentKeys;
@@ -47,6 +49,7 @@ final class ClientCallRunner {
             HomePartitionCache homes,
             Transaction transaction,
             WriteApplier writeApplier,
+            DeletionAdmission deletions,
             ParkedCalls parkedCalls,
             ClientCallParker parker) {
         this.requests = requests;
@@ -54,6 +57,7 @@ final class ClientCallRunner {
         this.homes = homes;
         this.transaction = transaction;
         this.writeApplier = writeApplier;
+        this.deletions = deletions;
         this.parkedCalls = parkedCalls;
         this.parker = parker;
         this.idDependentKeys = idDependentKeys;
@@ -150,6 +154,10 @@ final class ClientCallRunner {
             return false;
         }
         if (parker.tryParkForLock(call)) {
+            return false;
+        }
+        if (!deletions.tryAdmitWrites()) {
+            parker.refuseCall(call, DeletionAdmission.REFUSAL);
             return false;
         }
         writeApplier.applyWrites();

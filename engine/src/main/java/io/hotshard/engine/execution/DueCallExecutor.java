@@ -8,10 +8,12 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
+import io.hotshard.engine.transaction.DeletionAdmission;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
 import io.hotshard.protocol.CallError;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class DueCallExecutor {
     private final IdDependentKeys idDependentKeys;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
+    private final DeletionAdmission deletions;
     private final Scheduler scheduler;
     private final Ownership ownership;
     private final ParkedCalls parkedCalls;
@@ -34,11 +37,13 @@ final class DueCallExecutor {
     private final CallStatistics statistics;
     private final ByteWriter result = new ByteWriter();
     private @Nullable String diskRefusal;
+    private boolean hasDeferredDeletion;
 
     DueCallExecutor(
             IdDependentKeys idDependentKeys,
             Transaction transaction,
             WriteApplier writeApplier,
+            DeletionAdmission deletions,
             Scheduler scheduler,
             Ownership ownership,
             ParkedCalls parkedCalls,
@@ -49,6 +54,7 @@ final class DueCallExecutor {
         this.starvingCalls = starvingCalls;
         this.transaction = transaction;
         this.writeApplier = writeApplier;
+        this.deletions = deletions;
         this.scheduler = scheduler;
         this.ownership = ownership;
         this.parkedCalls = parkedCalls;
@@ -66,9 +72,18 @@ final class DueCallExecutor {
         diskRefusal = refusal;
     }
 
+    /** Repeats the calls that {@link DeletionAdmission} has refused, once one of them fits. */
+    void resumeDeletions(long nowNs) {
+        deletions.releaseExpiredReservation(nowNs);
+        if (hasDeferredDeletion && deletions.tryReserveBytes(nowNs)) {
+            hasDeferredDeletion = false;
+            scheduler.resumeDeferredCalls();
+        }
+    }
+
     void executeCall(DueCall call, Catalog catalog) {
-        if (diskRefusal != null && scheduler.hasDeferredCall(call.partitionHash)) {
-            scheduler.deferCall(call, diskRefusal);
+        if ((diskRefusal != null || hasDeferredDeletion) && scheduler.hasDeferredCall(call.partitionHash)) {
+            scheduler.deferCall(call, Objects.requireNonNullElse(diskRefusal, DeletionAdmission.REFUSAL));
         } else if (!scheduler.isWithdrawn(call)
                 && scheduler.tryDecodeCall(call, catalog)
                 && ownership.isServed(call.partitionHash)) {
@@ -88,6 +103,12 @@ final class DueCallExecutor {
                     && status == Status.OK
                     && writeApplier.measureLocalGrowthBytes() >= ROW_OVERHEAD_BYTES + call.argumentBytes) {
                 scheduler.deferCall(call, diskRefusal);
+                endCall(call);
+                return;
+            }
+            if (status == Status.OK && !deletions.tryAdmitWrites()) {
+                hasDeferredDeletion = true;
+                scheduler.deferCall(call, DeletionAdmission.REFUSAL);
                 endCall(call);
                 return;
             }

@@ -9,12 +9,14 @@ import io.hotshard.engine.call.ExecutorCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
+import io.hotshard.engine.transaction.DeletionAdmission;
 import io.hotshard.engine.transaction.DeletionLimit;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.RowCache;
@@ -92,13 +94,10 @@ public final class Executor {
         PartitionLock lock = new PartitionLock();
         this.parkedCalls = new ParkedCalls(loans, context.heap(), lock);
         this.rowCache = new RowCache(pipeline.getEffects());
-        this.transaction = new Transaction(
-                rows,
-                metadata,
-                loans,
-                scheduler,
-                rowCache,
-                new DeletionLimit(pipeline.getEntryLimits(), pipeline.getEffects()));
+        DeletionLimit deletionLimit = new DeletionLimit(pipeline.getEntryLimits(), pipeline.getEffects());
+        this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache, deletionLimit);
+        DeletionAdmission deletions = new DeletionAdmission(
+                transaction, deletionLimit, pipeline, context.heap().openLease(HeapPool.BATCHES));
         IdDependentKeys idDependentKeys = new IdDependentKeys(context.clock(), metadata, runner, transaction, loans);
         this.starvingCalls = new StarvingCalls(
                 context.clock(), runner, transaction, metadata, loans, parkedCalls, lock, idDependentKeys);
@@ -108,7 +107,16 @@ public final class Executor {
                 new ClientCallParker(requests, transaction, parkedCalls, starvingCalls, decoder::tryRestoreArguments);
         AccessPredictor predictor = new AccessPredictor(catalog, metadata::getLastId);
         this.clientCalls = new ClientCallRunner(
-                idDependentKeys, predictor, requests, decoder, homes, transaction, writeApplier, parkedCalls, parker);
+                idDependentKeys,
+                predictor,
+                requests,
+                decoder,
+                homes,
+                transaction,
+                writeApplier,
+                deletions,
+                parkedCalls,
+                parker);
         this.admission =
                 new CallAdmission(catalog, directory, ownership, homes, requests, decoder, parkedCalls, clientCalls);
         this.intake = new CallIntake(context, decoder, requests, prefetcher, admission, transaction, statistics);
@@ -116,6 +124,7 @@ public final class Executor {
                 idDependentKeys,
                 transaction,
                 writeApplier,
+                deletions,
                 scheduler,
                 ownership,
                 parkedCalls,
@@ -150,6 +159,7 @@ public final class Executor {
         String logRefusal = writeLimits.getLogRefusal();
         clientCalls.beginSlice(logRefusal, writeLimits.getGrowthRefusal(), writeLimits.acceptsDeletions());
         dueCalls.setDiskRefusal(writeLimits.isDiskFull() ? logRefusal : null);
+        dueCalls.resumeDeletions(statistics.getTimeNs());
         homes.forgetPartition();
         starvingCalls.runTimers();
         exports.pollConnections(statistics.getTimeNs());

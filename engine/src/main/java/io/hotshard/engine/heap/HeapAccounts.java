@@ -7,6 +7,7 @@ import java.util.List;
 public final class HeapAccounts {
     private final HeapBudget budget;
     private final List<HeapAccount> accounts = new ArrayList<>();
+    private final List<HeapLease> leases = new ArrayList<>();
 
     public HeapAccounts(HeapBudget budget) {
         this.budget = budget;
@@ -20,7 +21,15 @@ public final class HeapAccounts {
         return account;
     }
 
+    /** Opens a lease, which closes with the accounts. */
+    public HeapLease openLease(HeapPool pool) {
+        leases.add(budget.openLease(pool));
+        return leases.getLast();
+    }
+
     public void closeAccounts() {
+        leases.forEach(HeapLease::close);
+        leases.clear();
         accounts.forEach(HeapAccount::close);
         accounts.clear();
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Half of each {@link HeapPool} is reserved in equal parts for its open accounts, and any account can use the other
  * half. So an account whose work is stalled never stops another, and a pool holds at most its limit plus one unit of work
- * for each account.
+ * for each account. Units that are too large for that take a {@link HeapLease}.
  */
 public final class HeapBudget {
     /** About the budget of a server's default heap, for tests and simulations, which must not depend on their own JVM. */
@@ -21,6 +21,9 @@ public final class HeapBudget {
         final long limitBytes;
         final AtomicLong usedBytes = new AtomicLong();
         final AtomicInteger accountCount = new AtomicInteger();
+
+        /** The part of usedBytes that leases hold. Guarded by this object. */
+        long leasedBytes;
 
         PoolUsage(long limitBytes) {
             this.limitBytes = limitBytes;
@@ -39,6 +42,11 @@ public final class HeapBudget {
     /** The caller must close the account. A replica uses {@link HeapAccounts}, which does that. */
     public HeapAccount openAccount(HeapPool pool) {
         return new HeapAccount(getUsage(pool));
+    }
+
+    /** The caller must close the lease. */
+    public HeapLease openLease(HeapPool pool) {
+        return new HeapLease(getUsage(pool));
     }
 
     public long getLimitBytes(HeapPool pool) {

@@ -2,7 +2,7 @@ package io.hotshard.engine.scheduling;
 
 import java.util.BitSet;
 
-/** The partitions whose due calls wait for disk space. It has a fixed size, and a hash collision only delays a call. */
+/** The partitions whose due calls wait for disk space or heap. It has a fixed size, and a hash collision only delays a call. */
 final class DeferredPartitions {
     private static final int BUCKET_COUNT = 1 << 16;
 

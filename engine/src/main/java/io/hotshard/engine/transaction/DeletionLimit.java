@@ -12,8 +12,10 @@ public record DeletionLimit(EntryLimits entryLimits, EffectWriter effects) {
     /** Exceeds a partition ID and two keys with their lengths. */
     private static final int MAX_ORIGINAL_KEY_BYTES = 4 * Limits.MAX_KEY_BYTES;
 
-    private static final int MAX_UNCHECKED_ACCESS_COUNT = (EntryLimits.MAX_V2_CALL_BYTES - Limits.MAX_WRITE_SET_BYTES)
-            / (MAX_EFFECT_OVERHEAD_BYTES + MAX_ORIGINAL_KEY_BYTES);
+    static final int MAX_DELETION_BYTES = MAX_EFFECT_OVERHEAD_BYTES + MAX_ORIGINAL_KEY_BYTES;
+
+    private static final int MAX_UNCHECKED_ACCESS_COUNT =
+            (EntryLimits.MAX_V2_CALL_BYTES - Limits.MAX_WRITE_SET_BYTES) / MAX_DELETION_BYTES;
 
     /** Throws TOO_LARGE if the writes of accessSet do not fit in a log entry of the active cluster version. */
     void checkWrites(AccessSet accessSet) {
@@ -22,6 +24,15 @@ public record DeletionLimit(EntryLimits entryLimits, EffectWriter effects) {
                 || !entryLimits.limitsCallBytes()) {
             return;
         }
+        long loggedBytes = measureLoggedBytes(accessSet);
+        if (loggedBytes > EntryLimits.MAX_V2_CALL_BYTES) {
+            throw AccessSet.createLimitError("the write set has " + loggedBytes + " bytes with the keys of its deleted"
+                    + " rows; the limit is " + EntryLimits.MAX_V2_CALL_BYTES + " until the upgrade is finalized");
+        }
+    }
+
+    /** Returns at least the bytes that the writes of accessSet add to a batch. */
+    long measureLoggedBytes(AccessSet accessSet) {
         long loggedBytes = 0;
         for (int index = 0; index < accessSet.getAccessCount(); index++) {
             RowAccess access = accessSet.getAccess(index);
@@ -30,9 +41,6 @@ public record DeletionLimit(EntryLimits entryLimits, EffectWriter effects) {
                         + (access.type == RowAccess.DELETE ? effects.measureOriginalKeys(access) : access.length);
             }
         }
-        if (loggedBytes > EntryLimits.MAX_V2_CALL_BYTES) {
-            throw AccessSet.createLimitError("the write set has " + loggedBytes + " bytes with the keys of its deleted"
-                    + " rows; the limit is " + EntryLimits.MAX_V2_CALL_BYTES + " until the upgrade is finalized");
-        }
+        return loggedBytes;
     }
 }
