@@ -75,7 +75,7 @@ batch withholds nothing. Withheld changes are never merged, so a row that was in
 - Logs of any release have the loan records. In those of 0.4.0, overlapping loans have no gaps, so their commit can be large.
 - Replicas send loan changes only under cluster version 3, and only to a consumer that asks in a trailing field. So a cursor with a replay position, which is format 2, exists only after finalization.
 - A cursor of format 1 has no replay position. It continues without loss or repetition. One from 0.4.0 may already be within a transaction, and the loans that were open at it are unknown, so the rule holds from their return on.
-- A change's `commitId` can depend on whether it is read before or after finalization, and on the consumer's tables. `FeedChecker` therefore compares consumers' IDs only in runs without that finalization.
+- A change's `commitId` can depend on whether it is read before or after finalization, and on the consumer's tables. `FeedChecker` accepts two IDs for a change only if the consumer with the later one stored it after finalization, and the other one read the partition's log without loan updates at least through the commit before.
 - A Java client of 0.4.0 gets the pages that it got before, but the later `Present`. HTTP, TypeScript and Kafka consumers get the rule from the node.
 
 ## Cost

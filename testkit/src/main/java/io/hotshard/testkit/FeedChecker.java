@@ -4,7 +4,6 @@ import io.hotshard.api.ChangeType;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.engine.key.RowKey;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.testkit.SimulatedConsumer.RowChange;
@@ -64,7 +63,7 @@ final class FeedChecker {
         for (SimulatedConsumer consumer : sliceConsumers) {
             consumer.getChangesByHash().forEach((hash, changes) -> {
                 if (!reference.wasReset(hash)) {
-                    checkSuffix(reference.getChangesByHash().getOrDefault(hash, List.of()), changes);
+                    checkSuffix(reference.getChangesByHash().getOrDefault(hash, List.of()), consumer, changes);
                 }
             });
         }
@@ -179,7 +178,7 @@ final class FeedChecker {
     }
 
     /** Checks that changes has the last of allChanges, and that each of its snapshot rows is current at its position. */
-    private void checkSuffix(List<RowChange> allChanges, List<RowChange> changes) {
+    private void checkSuffix(List<RowChange> allChanges, SimulatedConsumer consumer, List<RowChange> changes) {
         int endIndex = allChanges.size();
         for (RowChange change : changes.reversed()) {
             boolean isSnapshot = change.type() == ChangeType.SNAPSHOT;
@@ -190,18 +189,37 @@ final class FeedChecker {
             if (expected == null
                     || !(isSnapshot
                             ? Objects.equals(change.value(), expected.value())
-                            : isSameChange(change, expected))) {
+                            : isSameChange(expected, consumer, change))) {
                 throw new AssertionError("one consumer has " + change + " where another has " + expected);
             }
             endIndex -= isSnapshot ? 0 : 1;
         }
     }
 
-    /** A change that waits for a loan gets a later commit ID only for a consumer that reads it after version 3 has become active. */
-    private boolean isSameChange(RowChange change, RowChange expected) {
-        boolean wasUpgraded = cluster.getInitialClusterVersion() < ClusterVersions.V3
-                && cluster.getNodes().stream().anyMatch(node -> node.getClusterVersion() >= ClusterVersions.V3);
-        long commitId = wasUpgraded ? change.commitId() : expected.commitId();
-        return change.equals(new RowChange(expected.type(), expected.key(), expected.value(), commitId));
+    private boolean isSameChange(RowChange expected, SimulatedConsumer consumer, RowChange change) {
+        return change.type() == expected.type()
+                && change.key().equals(expected.key())
+                && Objects.equals(change.value(), expected.value())
+                && (change.commitId() == expected.commitId()
+                        || (change.commitId() > expected.commitId()
+                                ? spansFinalization(reference, consumer, change)
+                                : spansFinalization(consumer, reference, expected)));
+    }
+
+    /**
+     * Returns whether lateConsumer can have withheld lateChange for a loan that earlyConsumer has read before the finalization to
+     * version 3. That loan's grant follows the previous commit that lateConsumer has of the partition.
+     */
+    private static boolean spansFinalization(
+            SimulatedConsumer earlyConsumer, SimulatedConsumer lateConsumer, RowChange lateChange) {
+        long hash = lateChange.key().partitionHash();
+        long previousCommitId = Objects.requireNonNull(
+                        lateConsumer.getChangesByHash().get(hash))
+                .stream()
+                .filter(change -> change.type() != ChangeType.SNAPSHOT && change.commitId() < lateChange.commitId())
+                .mapToLong(RowChange::commitId)
+                .max()
+                .orElse(0);
+        return lateChange.followsFinalization() && earlyConsumer.hasReadWithoutLoans(hash, previousCommitId);
     }
 }

@@ -17,6 +17,7 @@ import io.hotshard.client.core.Watcher;
 import io.hotshard.protocol.Directory;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,9 +90,16 @@ final class SimulatedClient implements Connector {
 
     /** onEvent runs after each event of a connection. */
     static Connector createConnector(SimulatedNetwork network, int endpoint, Runnable onEvent) {
+        return createConnector(network, endpoint, _ -> {}, onEvent);
+    }
+
+    /** onFrame gets each received frame before the client does. */
+    static Connector createConnector(
+            SimulatedNetwork network, int endpoint, Consumer<byte[]> onFrame, Runnable onEvent) {
         return (nodeId, _, listener) -> network.openConnection(endpoint, nodeId, new Listener() {
             @Override
             public void receiveFrame(byte[] frame) {
+                onFrame.accept(frame);
                 listener.receiveFrame(frame);
                 onEvent.run();
             }

@@ -8,14 +8,18 @@ import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.FeedCursor;
 import io.hotshard.client.core.Subscription;
 import io.hotshard.engine.key.RowKey;
+import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SnapshotKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the production consumer of the change feed, and stores each page atomically with its cursor. */
 final class SimulatedConsumer {
-    /** value is null for a DELETE. */
-    record RowChange(ChangeType type, RowKey key, @Nullable ByteBuffer value, long commitId) {}
+    /**
+     * A stored change.
+     *
+     * @param value null for a DELETE
+     * @param followsFinalization whether any node had cluster version 3 when the change was stored
+     */
+    record RowChange(
+            ChangeType type, RowKey key, @Nullable ByteBuffer value, long commitId, boolean followsFinalization) {}
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -43,6 +53,10 @@ final class SimulatedConsumer {
     private final NavigableMap<Long, Integer> snapshotChangeCountsByHash = new TreeMap<>();
 
     private final List<ShardRange> resetRanges = new ArrayList<>();
+
+    /** The highest commit ID through which the consumer has passed each range's log without loan updates. */
+    private final Map<ShardRange, Long> lastIdsWithoutLoansByRange = new HashMap<>();
+
     private final BitSet tableIds = new BitSet();
     private final BitSet omittedTableIds = new BitSet();
     private final PollTimer pollTimer;
@@ -93,7 +107,10 @@ final class SimulatedConsumer {
                 "token",
                 new Subscription((BitSet) tableIds.clone(), slice, cursor, snapshot, reset, exitWhenIdle, bufferBytes),
                 SimulatedClient.createConnector(
-                        cluster.getNetwork(), cluster.getClientEndpoints().getLast(), pollTimer::requestPoll),
+                        cluster.getNetwork(),
+                        cluster.getClientEndpoints().getLast(),
+                        this::recordFrame,
+                        pollTimer::requestPoll),
                 cluster.getEvents(),
                 random);
         hasEnded = false;
@@ -168,6 +185,12 @@ final class SimulatedConsumer {
         return resetRanges.stream().anyMatch(range -> range.containsHash(partitionHash));
     }
 
+    /** Returns whether the consumer has read the partition's log through commitId from a node below cluster version 3. */
+    boolean hasReadWithoutLoans(long partitionHash, long commitId) {
+        return lastIdsWithoutLoansByRange.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().containsHash(partitionHash) && entry.getValue() >= commitId);
+    }
+
     /** Applies all changes to rows. */
     void applyChanges(Map<RowKey, ByteBuffer> rows) {
         changesByHash.values().stream()
@@ -213,6 +236,24 @@ final class SimulatedConsumer {
         }
     }
 
+    private void recordFrame(byte[] frame) {
+        if (cluster.getInitialClusterVersion() >= ClusterVersions.V3 || Frames.getType(frame) != FrameType.CHANGES) {
+            return;
+        }
+        ChangeMessage reply = ChangeMessage.decodeFrame(frame);
+        if (reply instanceof ChangeMessage.Page page && page.loanUpdates() == null) {
+            page.ranges()
+                    .forEach(range -> lastIdsWithoutLoansByRange.merge(
+                            range.range(), range.position().lastId(), Math::max));
+        } else if (reply instanceof ChangeMessage.Present present && present.replayStart() == null) {
+            // Below version 3, the loans that began during the leader's wait are not replayed.
+            present.claims().stream()
+                    .filter(range -> range.shardId() == Frames.getShardId(frame))
+                    .forEach(range -> lastIdsWithoutLoansByRange.merge(
+                            range, present.position().lastId(), Math::max));
+        }
+    }
+
     private void recordCompleteSnapshots(FeedCursor pageCursor) {
         for (RangeCursor range : pageCursor.ranges()) {
             SnapshotKey key = range.snapshotKey();
@@ -250,7 +291,7 @@ final class SimulatedConsumer {
         }
     }
 
-    private static RowChange decodeChange(ChangeReader reader) {
+    private RowChange decodeChange(ChangeReader reader) {
         ByteReader value = reader.getValue();
         return new RowChange(
                 reader.getType(),
@@ -258,6 +299,7 @@ final class SimulatedConsumer {
                 reader.getType() == ChangeType.DELETE
                         ? null
                         : ByteBuffer.wrap(value.readBytes(value.getRemainingBytes())),
-                reader.getCommitId());
+                reader.getCommitId(),
+                cluster.getNodes().stream().anyMatch(node -> node.getClusterVersion() >= ClusterVersions.V3));
     }
 }
