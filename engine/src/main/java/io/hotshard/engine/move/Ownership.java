@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class Ownership {
     private boolean restoring;
     private boolean suspended;
     private Directory directory;
+    private List<Integer> unusedShardIds;
 
     /** The shards of the claims. */
     private RangeMap localRanges;
@@ -52,6 +54,7 @@ public final class Ownership {
         this.table = table;
         this.resultEpochs = new ResultEpochs(table);
         this.directory = directory;
+        unusedShardIds = listUnusedShardIds();
         this.routes = directory.getRangeMap();
         this.recoveryEpoch = Terms.getRecoveryEpoch(term);
         recovering = ServingState.isRecovering(table.getRows(), term);
@@ -122,6 +125,7 @@ public final class Ownership {
 
     public void updateRoutes(Directory newDirectory) {
         directory = newDirectory;
+        unusedShardIds = listUnusedShardIds();
         routes = directory.getRangeMap();
     }
 
@@ -196,6 +200,22 @@ public final class Ownership {
     /** Returns the ranges that the directory assigns to this shard. */
     List<ShardRange> getPublishedRanges() {
         return directory.getRangeMap().getRangesOfShard(shardId);
+    }
+
+    /** Returns the abandoned shards to which the directory assigns no range. */
+    public List<Integer> getUnusedShardIds() {
+        return unusedShardIds;
+    }
+
+    private List<Integer> listUnusedShardIds() {
+        return IntStream.range(0, directory.getShardCount())
+                .filter(otherShardId -> isAbandonedShard(otherShardId)
+                        && directory
+                                .getRangeMap()
+                                .getRangesOfShard(otherShardId)
+                                .isEmpty())
+                .boxed()
+                .toList();
     }
 
     boolean isAbandonedShard(int otherShardId) {
