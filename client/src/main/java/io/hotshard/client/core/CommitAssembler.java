@@ -202,7 +202,7 @@ final class CommitAssembler {
 
         void applyUpdate(LoanUpdate update) {
             boolean hadFence = loans.hasFence();
-            List<Long> endedHashes = loans.applyUpdate(update);
+            List<Long> endedHashes = loans.applyUpdate(update, withheldByHash::containsKey);
             if (update.isHandoff()) {
                 update.ranges().forEach(loans::removeRange);
             }

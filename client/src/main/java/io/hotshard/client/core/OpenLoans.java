@@ -5,6 +5,7 @@ import io.hotshard.protocol.feed.LoanUpdate;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * partition with neither is settled.
  */
 final class OpenLoans {
-    /** The cursors before a page in which a partition became unsettled. */
+    /** The cursors before a page that has a loan record or a fence. */
     private static final class PageStart {
         final long timeNs;
         List<RangeCursor> cursors;
@@ -32,8 +33,11 @@ final class OpenLoans {
     }
 
     private static final class Partition {
-        final PageStart start;
-        int loanCount;
+        /** The page of each loan's latest record, oldest first. */
+        final Map<Long, PageStart> startsByLoanId = new LinkedHashMap<>();
+
+        /** Precedes the partition's withheld changes, and a record of each loan that has withheld them. */
+        PageStart start;
 
         Partition(PageStart start) {
             this.start = start;
@@ -64,7 +68,7 @@ final class OpenLoans {
         return !partitionsByHash.containsKey(partitionHash) && findFence(partitionHash) == null;
     }
 
-    /** Returns since when a partition has been unsettled, or Long.MAX_VALUE. */
+    /** Returns when the consumer read the oldest page that a replay needs, or Long.MAX_VALUE. */
     long getOldestStartNs() {
         return isEmpty() ? Long.MAX_VALUE : referencedStarts.iterator().next().timeNs;
     }
@@ -82,7 +86,7 @@ final class OpenLoans {
     }
 
     /** Returns the partitions whose last loan has ended. Further ones are settled if update ends a fence. */
-    List<Long> applyUpdate(LoanUpdate update) {
+    List<Long> applyUpdate(LoanUpdate update, LongPredicate hasWithheldChanges) {
         update.isFencedByShardId().forEach((shardId, isFenced) -> {
             if (isFenced) {
                 update.ranges().forEach(range -> fences.add(new Fence(shardId, range, retainStart(currentStart))));
@@ -96,6 +100,7 @@ final class OpenLoans {
                         && fence.range.overlapsAny(update.ranges()))) {
             endedHashes.addAll(partitionsByHash.keySet());
         }
+        endedHashes.stream().filter(hash -> !hasWithheldChanges.test(hash)).forEach(this::advanceStart);
         endedHashes.removeIf(hash -> !tryRemovePartition(hash));
         return endedHashes;
     }
@@ -115,17 +120,39 @@ final class OpenLoans {
     private void replaceHashes(long loanId, LongPredicate isReplaced, List<Long> newHashes, List<Long> replacedHashes) {
         List<Long> hashes = new ArrayList<>(newHashes);
         for (long hash : newHashes) {
-            partitionsByHash.computeIfAbsent(hash, this::createPartition).loanCount++;
+            Partition partition = partitionsByHash.computeIfAbsent(hash, this::createPartition);
+            removeLoan(partition, loanId);
+            partition.startsByLoanId.put(loanId, retainStart(currentStart));
         }
         for (long hash : hashesByLoanId.getOrDefault(loanId, List.of())) {
             if (isReplaced.test(hash)) {
-                Objects.requireNonNull(partitionsByHash.get(hash)).loanCount--;
+                if (!newHashes.contains(hash)) {
+                    removeLoan(Objects.requireNonNull(partitionsByHash.get(hash)), loanId);
+                }
                 replacedHashes.add(hash);
             } else {
                 hashes.add(hash);
             }
         }
         hashesByLoanId.compute(loanId, (id, previous) -> hashes.isEmpty() ? null : hashes);
+    }
+
+    private void removeLoan(Partition partition, long loanId) {
+        PageStart start = partition.startsByLoanId.remove(loanId);
+        if (start != null) {
+            releaseStart(start);
+        }
+    }
+
+    /** A partition without withheld changes needs only the latest record of each open loan, which its owner keeps recent. */
+    private void advanceStart(long partitionHash) {
+        Partition partition = Objects.requireNonNull(partitionsByHash.get(partitionHash));
+        if (!partition.startsByLoanId.isEmpty() && findFence(partitionHash) == null) {
+            PageStart previous = partition.start;
+            partition.start =
+                    retainStart(partition.startsByLoanId.values().iterator().next());
+            releaseStart(previous);
+        }
     }
 
     /** A loan continues the unsettled period that a fence has begun. */
@@ -136,7 +163,7 @@ final class OpenLoans {
 
     private boolean tryRemovePartition(long partitionHash) {
         Partition partition = partitionsByHash.get(partitionHash);
-        if (partition == null || partition.loanCount > 0 || findFence(partitionHash) != null) {
+        if (partition == null || !partition.startsByLoanId.isEmpty() || findFence(partitionHash) != null) {
             return false;
         }
         partitionsByHash.remove(partitionHash);

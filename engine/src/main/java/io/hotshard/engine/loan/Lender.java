@@ -19,6 +19,7 @@ import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.OwnedRow.Waiter;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.move.ServingState;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ final class Lender {
 
     /** Bounds the bytes that the open batch has yet to count. */
     private static final int MAX_UNLOGGED_LOAN_COUNT = 16;
+
+    private static final long MIN_REFRESH_INTERVAL_NS = 500_000_000;
+    private static final long REFRESH_INTERVAL_NS_PER_RECORD = 1_000_000;
 
     private final ShardLinks links;
     private final Ownership ownership;
@@ -79,6 +83,8 @@ final class Lender {
     private final Consumer<KeyView> changeRecorder = this::recordChange;
     private long earlyGrantCount;
     private long restoredLoanCount;
+    private long lastRefreshedId;
+    private long nextRefreshNs = Long.MIN_VALUE;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -388,6 +394,25 @@ final class Lender {
     void logReturnedLoans() {
         unloggedLoans.forEach(this::logLoan);
         unloggedLoans.clear();
+    }
+
+    /**
+     * Logs the loans that were already open at the previous refresh again, so that the change feed finds them without the entries
+     * of their grants. See journal/design/feed-and-loans.md.
+     */
+    void refreshLoanRecords(long nowNs) {
+        if (nowNs < nextRefreshNs || ownership.getServingState() != ServingState.SERVING) {
+            return;
+        }
+        int recordCount = 0;
+        for (Loan loan : loansById.values()) {
+            if (loan.loanId <= lastRefreshedId) {
+                logLoan(loan);
+                recordCount++;
+            }
+        }
+        lastRefreshedId = getLastId();
+        nextRefreshNs = nowNs + Math.max(MIN_REFRESH_INTERVAL_NS, recordCount * REFRESH_INTERVAL_NS_PER_RECORD);
     }
 
     /** Returns false if loanReturn must be ignored. */

@@ -558,6 +558,7 @@ public final class LoanManager {
         epochs.closeEpochs(nowNs);
         lender.getLentPartitions().runTimers(nowNs);
         releaseAbandonedBorrowers();
+        lender.refreshLoanRecords(nowNs);
         fences.runDeferredActions();
         for (Reservation reservation : timedReservations) {
             reservation.checkExpiry(nowNs);
