@@ -19,6 +19,7 @@ import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.OwnedRow.Waiter;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.move.ServingState;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The owner's side of loans. It grants the free rows of an acquire at once, as one loan. If the acquire can
- * wait, each other row goes to its oldest waiter, local or remote, when it is free. The owner never reclaims a row by itself, because the borrower may
+ * wait, each other row goes to its oldest waiter, local or remote, when it is free. The owner never reclaims a row from an existing shard, which may
  * have committed a change: it recalls its loans whenever either shard has a new leader.
  *
  * <p>A parked scan claims the start key of its table. No row of that table and partition is lent to a younger call
@@ -48,6 +49,9 @@ final class Lender {
 
     /** Bounds the bytes that the open batch has yet to count. */
     private static final int MAX_UNLOGGED_LOAN_COUNT = 16;
+
+    private static final long MIN_REFRESH_INTERVAL_NS = 500_000_000;
+    private static final long REFRESH_INTERVAL_NS_PER_RECORD = 1_000_000;
 
     private final ShardLinks links;
     private final Ownership ownership;
@@ -73,12 +77,14 @@ final class Lender {
     /** Collects rows until {@link #sendGrant}, which ends each operation that can lend one. */
     private @Nullable Loan unsentLoan;
 
-    /** The borrower of the row that {@link #applyEntry} applies. */
+    /** The borrower of the row that {@link #endRowLoans} applies. */
     private int returningShardId;
 
     private final Consumer<KeyView> changeRecorder = this::recordChange;
     private long earlyGrantCount;
     private long restoredLoanCount;
+    private long lastRefreshedId;
+    private long nextRefreshNs = Long.MIN_VALUE;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -337,17 +343,38 @@ final class Lender {
             long lentRowMask = loan == null ? 0 : loan.rowMask;
             for (; hasEntry && returned.getLoanId() == loanId; hasEntry = returned.readNextEntry()) {
                 if (loan != null) {
-                    applyEntry(loan, returned);
+                    endRowLoans(loan, returned.getRowMask() & loan.rowMask, returned);
                 }
             }
             if (loan != null && loan.rowMask != lentRowMask) {
                 recordReturn(loan);
             }
         }
+        serveReturnedRows();
+        return !hasEntry;
+    }
+
+    /**
+     * Ends the loans to abandoned shards. The controller abandons a shard only once it has neither a range nor a loan. A request
+     * that was queued or in transit can still get a loan, but a shard without a range commits no change of a row.
+     */
+    void endLoansOfAbandonedShards(List<Integer> shardIds) {
+        if (shardIds.stream().noneMatch(loanCountsByShardId::containsKey)) {
+            return;
+        }
+        for (Loan loan : new ArrayList<>(loansById.values())) {
+            if (shardIds.contains(loan.borrowerShardId) && links.canDeliverMessages()) {
+                endRowLoans(loan, loan.rowMask, null);
+                recordReturn(loan);
+            }
+        }
+        serveReturnedRows();
+    }
+
+    private void serveReturnedRows() {
         returnedRows.forEach(this::serveWaiters);
         returnedRows.clear();
         sendGrant();
-        return !hasEntry;
     }
 
     /** A loan's rows often come back in several returns of one frame, which then share one change of its record. */
@@ -367,6 +394,25 @@ final class Lender {
     void logReturnedLoans() {
         unloggedLoans.forEach(this::logLoan);
         unloggedLoans.clear();
+    }
+
+    /**
+     * Logs the loans that were already open at the previous refresh again, so that the change feed finds them without the entries
+     * of their grants. See journal/design/feed-and-loans.md.
+     */
+    void refreshLoanRecords(long nowNs) {
+        if (nowNs < nextRefreshNs || ownership.getServingState() != ServingState.SERVING) {
+            return;
+        }
+        int recordCount = 0;
+        for (Loan loan : loansById.values()) {
+            if (loan.loanId <= lastRefreshedId) {
+                logLoan(loan);
+                recordCount++;
+            }
+        }
+        lastRefreshedId = getLastId();
+        nextRefreshNs = nowNs + Math.max(MIN_REFRESH_INTERVAL_NS, recordCount * REFRESH_INTERVAL_NS_PER_RECORD);
     }
 
     /** Returns false if loanReturn must be ignored. */
@@ -392,16 +438,18 @@ final class Lender {
         return true;
     }
 
-    /** Ignores the rows that were returned before. */
-    private void applyEntry(Loan loan, ReturnedRows returned) {
-        for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
+    /** rowMask must have only lent rows. returned has their changes, and is null if there are none. */
+    private void endRowLoans(Loan loan, long rowMask, @Nullable ReturnedRows returned) {
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             KeyInterval key = loan.keys.readKey(index, messageKey);
             if (lentPartitions.removeLentRow(key.partitionHash, loan.loanId)) {
                 links.closeBatchEarly();
             }
-            returningShardId = loan.borrowerShardId;
-            returned.applyChanges(key, effects, changeRecorder);
+            if (returned != null) {
+                returningShardId = loan.borrowerShardId;
+                returned.applyChanges(key, effects, changeRecorder);
+            }
             boolean isTracked = (loan.trackedRowMask & (1L << index)) != 0;
             if (key.isSingleKey()) {
                 epochs.markRowUncommitted(key);
@@ -417,7 +465,7 @@ final class Lender {
                 }
             }
         }
-        loan.rowMask &= ~returned.getRowMask();
+        loan.rowMask &= ~rowMask;
     }
 
     private void recordChange(KeyView key) {
