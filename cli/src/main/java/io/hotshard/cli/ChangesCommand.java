@@ -65,7 +65,8 @@ final class ChangesCommand extends ClusterCommand {
                         _ -> TableResolver.loadRunningDeclarations(nodes.getClusterFile()),
                         tableNames,
                         options,
-                        EncodedChangeFeed.DEFAULT_BUFFER_BYTES)) {
+                        EncodedChangeFeed.DEFAULT_BUFFER_BYTES,
+                        null)) {
             feed.writePages(
                     new ChangeJsonWriter(
                             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),

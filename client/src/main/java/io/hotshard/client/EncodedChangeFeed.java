@@ -8,6 +8,7 @@ import io.hotshard.client.core.ChangeConsumer.EncodedPage;
 import io.hotshard.client.core.Subscription;
 import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.SystemClock;
+import io.hotshard.protocol.MemoryLease;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
             ClusterFile cluster,
             Map<Integer, String> seedAddresses,
             Subscription subscription,
+            @Nullable MemoryLease pageLease,
             EventLoop eventLoop,
             LongSupplier tokenListVersion,
             Consumer<EncodedChangeFeed> onClosed) {
@@ -64,10 +66,12 @@ public final class EncodedChangeFeed implements AutoCloseable {
                 connector,
                 SystemClock.INSTANCE,
                 new SplittableRandom());
+        consumer.setPageLease(pageLease);
     }
 
-    /** See {@link ChangeFeed#readPage}. */
+    /** See {@link ChangeFeed#readPage}. It releases the lease of the previous page. */
     public EncodedPage readPage(Duration timeout) {
+        runUnlessShutDown(consumer::releaseTakenPage);
         return runAfterWait(consumer::hasPage, timeout, consumer::takePage);
     }
 

@@ -26,6 +26,7 @@ import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.MemoryLease;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
@@ -326,18 +327,22 @@ public final class HotshardClient implements AutoCloseable {
      */
     public ChangeFeed openChangeFeed(Collection<? extends Table<?>> tables, ChangeFeedOptions feedOptions) {
         return new ChangeFeed(
-                openEncodedChangeFeed(tables, feedOptions, EncodedChangeFeed.DEFAULT_BUFFER_BYTES), tables);
+                openEncodedChangeFeed(tables, feedOptions, EncodedChangeFeed.DEFAULT_BUFFER_BYTES, null), tables);
     }
 
     /** Opens a change feed for a proxy, which gets the rows in their binary form. It reads about bufferBytes ahead. */
     public EncodedChangeFeed openEncodedChangeFeed(
-            Collection<? extends Table<?>> tables, ChangeFeedOptions feedOptions, int bufferBytes) {
+            Collection<? extends Table<?>> tables,
+            ChangeFeedOptions feedOptions,
+            int bufferBytes,
+            @Nullable MemoryLease pageLease) {
         requireBlockingAllowed();
 
         EncodedChangeFeed feed = new EncodedChangeFeed(
                 cluster,
                 Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses)),
                 feedOptions.createSubscription(tables, bufferBytes),
+                pageLease,
                 eventLoop,
                 tokenListVersion,
                 openFeeds::remove);

@@ -361,7 +361,7 @@ public final class ShardEngine implements StateMachine {
             ShardLeader deposed = leader;
             changeState(() -> deposed.stepDown(commitIndex, createNotLeaderError()));
             leader = null;
-            context.heap().closeAccounts();
+            context.heap().closeLeaderAccounts();
             stepDownListener.accept(commitIndex);
         }
     }

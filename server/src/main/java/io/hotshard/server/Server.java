@@ -198,7 +198,9 @@ public final class Server implements AutoCloseable {
         applications.addRoutes(router);
         quarantines.addRoutes(router);
         new BackupRoute(node).addTo(router);
-        new ChangesRoute(forwardingClients::getCurrentLoopClient, applications::getFrontEndSchemas).addTo(router);
+        new ChangesRoute(
+                        forwardingClients::getCurrentLoopClient, applications::getFrontEndSchemas, node.getHeapBudget())
+                .addTo(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         new FaultRoutes(node, allowsFaultInjection).addTo(router);
         console.addTo(router);

@@ -5,14 +5,26 @@ import static io.hotshard.testkit.LargeEntryApplication.DOCUMENTS;
 import static io.hotshard.testkit.LargeEntryApplication.SCHEDULE_DELETION;
 import static io.hotshard.testkit.LargeEntryCluster.TIMEOUT_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.client.core.ChangeConsumer;
+import io.hotshard.client.core.Subscription;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapLease;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.testkit.LargeEntryApplication.Range;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +33,9 @@ final class LargeEntryMemoryTest {
     private static final int ROW_COUNT = 8_000;
 
     private final LargeEntryCluster large = new LargeEntryCluster(1, 3, ClusterVersions.V3);
+
+    /** One page of ROW_COUNT deletions fills the shared half of its HTTP_REQUESTS. */
+    private final HeapBudget streamHeap = new HeapBudget(64L << 20);
 
     @AfterEach
     void closeCluster() {
@@ -60,6 +75,107 @@ final class LargeEntryMemoryTest {
         large.cluster.runFor(1_000);
         assertEquals(0, countDocuments());
         assertPoolIsFree(HeapPool.BATCHES);
+    }
+
+    @Test
+    void delaysLargeEntryOfFeedWhileRepliesAreLeased() {
+        large.putDocuments(ROW_COUNT);
+        String cursor = readCurrentCursor();
+        large.submitDeletion(new Range(0, ROW_COUNT));
+        large.checkConvergence();
+        List<HeapLease> leases = fillPool(HeapPool.CLIENT_REPLIES);
+
+        ChangeConsumer consumer = startConsumer(cursor, null);
+        large.cluster.runFor(2_000);
+        assertFalse(consumer.hasPage());
+
+        leases.forEach(HeapLease::close);
+        large.cluster.runFor(2_000);
+        assertEquals(ROW_COUNT, countChanges(consumer.takePage()));
+        assertPoolIsFree(HeapPool.CLIENT_REPLIES);
+    }
+
+    @Test
+    void givesLargePageToOneStreamAtATime() {
+        List<ChangeConsumer> consumers = startStreamsBeforeDeletion();
+
+        for (int pageCount = 0; pageCount < consumers.size(); pageCount++) {
+            large.cluster.runFor(2_000);
+            List<ChangeConsumer> readable =
+                    consumers.stream().filter(ChangeConsumer::hasPage).toList();
+            assertEquals(1, readable.size());
+            assertEquals(ROW_COUNT, countChanges(readable.getFirst().takePage()));
+            large.cluster.runFor(2_000);
+            assertTrue(consumers.stream().noneMatch(ChangeConsumer::hasPage));
+            readable.getFirst().releaseTakenPage();
+        }
+        assertEquals(0, streamHeap.getUsedBytes(HeapPool.HTTP_REQUESTS));
+    }
+
+    @Test
+    void endsStreamsThatWaitForAStalledOne() {
+        List<ChangeConsumer> consumers = startStreamsBeforeDeletion();
+
+        large.cluster.runFor(65_000);
+
+        assertEquals(
+                List.of(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE),
+                consumers.stream()
+                        .map(ChangeConsumer::getFailure)
+                        .filter(Objects::nonNull)
+                        .map(HotshardException::getErrorCode)
+                        .toList());
+    }
+
+    private List<ChangeConsumer> startStreamsBeforeDeletion() {
+        large.putDocuments(ROW_COUNT);
+        String cursor = readCurrentCursor();
+        large.submitDeletion(new Range(0, ROW_COUNT));
+        large.checkConvergence();
+        return Stream.generate(() -> startConsumer(cursor, streamHeap.openLease(HeapPool.HTTP_REQUESTS)))
+                .limit(3)
+                .toList();
+    }
+
+    private String readCurrentCursor() {
+        ChangeConsumer consumer = startConsumer(null, null);
+        large.cluster.getEvents().runUntil(consumer::isStarted, TIMEOUT_MS, consumer::describeWait);
+        String cursor = consumer.takePage().cursor();
+        consumer.close();
+        return cursor;
+    }
+
+    private ChangeConsumer startConsumer(@Nullable String cursor, @Nullable HeapLease pageLease) {
+        SimulatedCluster cluster = large.cluster;
+        BitSet tableIds = new BitSet();
+        tableIds.set(DOCUMENTS.getId());
+        ChangeConsumer consumer = new ChangeConsumer(
+                SimulatedClient.listSeedAddresses(cluster),
+                new UUID(1, 1),
+                "token",
+                new Subscription(tableIds, null, cursor, false, false, false, 1 << 20),
+                SimulatedClient.createConnector(
+                        cluster.getNetwork(), cluster.getClientEndpoints().getLast(), () -> {}),
+                cluster.getEvents(),
+                new SplittableRandom(1));
+        consumer.setPageLease(pageLease);
+        pollRepeatedly(consumer);
+        return consumer;
+    }
+
+    private void pollRepeatedly(ChangeConsumer consumer) {
+        var _ = consumer.poll();
+        large.cluster.getEvents().schedule(5_000_000, () -> pollRepeatedly(consumer));
+    }
+
+    private static int countChanges(ChangeConsumer.EncodedPage page) {
+        int changeCount = 0;
+        for (byte[] chunk : page.chunks()) {
+            for (ChangeReader change = new ChangeReader(chunk); change.readNextChange(); ) {
+                changeCount++;
+            }
+        }
+        return changeCount;
     }
 
     private int countDocuments() {

@@ -9,6 +9,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MemoryLease;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.RelayFrame;
@@ -77,6 +78,7 @@ public final class ChangeConsumer {
     private final Map<Integer, ShardFeed> shardsById = new LinkedHashMap<>();
 
     private final Set<ShardFeed> shardsWithLargeRequest = new HashSet<>();
+    private final LargePageAdmission largePages = new LargePageAdmission();
 
     /** The unlocated ranges whose shard the directory must name. */
     private final List<RangeCursor> unroutedCursors = new ArrayList<>();
@@ -128,6 +130,16 @@ public final class ChangeConsumer {
             cursor.ranges().forEach(this::addCursor);
             shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
         }
+    }
+
+    /** Charges large pages to lease, until {@link #releaseTakenPage}. It must precede the first poll. */
+    public void setPageLease(@Nullable MemoryLease lease) {
+        largePages.setLease(lease);
+    }
+
+    /** Reports that the reader has dropped all pages that it has taken. */
+    public void releaseTakenPage() {
+        largePages.releaseTakenPage(clock.getMonotonicNs());
     }
 
     /** Sends requests and times them out. Returns the monotonic time by which to call it again. */
@@ -182,6 +194,7 @@ public final class ChangeConsumer {
         EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial);
         chunks = new ArrayList<>();
         bufferedBytes = 0;
+        largePages.markPageTaken();
         return page;
     }
 
@@ -278,6 +291,7 @@ public final class ChangeConsumer {
         if (shard.isAwaitingReply()) {
             return shard.getDueTimeNs(0);
         }
+        largePages.endRequest(shard.shardId, nowNs);
         if (shardsWithLargeRequest.remove(shard)) {
             // The shards that have waited longer come first in the next poll.
             return nowNs;
@@ -299,6 +313,16 @@ public final class ChangeConsumer {
     }
 
     private long sendRequest(ShardFeed shard, boolean isLarge, long nowNs) {
+        if (!largePages.tryStartRequest(shard.shardId, nowNs)) {
+            if (largePages.hasTimedOut(nowNs)) {
+                failure = new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "other streams have held this node's memory for large pages for "
+                                + LargePageAdmission.TIMEOUT_SECONDS + " s; continue on another node");
+            }
+            return nowNs + LargePageAdmission.RETRY_INTERVAL_NS;
+        }
         if (shard.getFailureStartNs() <= nowNs - MIN_STALL_NS) {
             waitLog.logWarning(nowNs, shard::describeFailure);
         } else if (!shard.hasMore() && shard.assembler.getOldestLoanNs() <= nowNs - MIN_STALL_NS) {
@@ -308,8 +332,12 @@ public final class ChangeConsumer {
                             + ": it withholds the changes of partitions whose lent rows have not returned");
         }
         int shareCount = isLarge ? MAX_LARGE_REQUESTS : Math.max(MAX_LARGE_REQUESTS, shardsById.size());
-        long wakeTimeNs =
-                shard.sendRequest(subscription, loanSelection, subscription.bufferBytes() / shareCount, nowNs);
+        long wakeTimeNs = shard.sendRequest(
+                subscription,
+                loanSelection,
+                subscription.bufferBytes() / shareCount,
+                largePages.acceptsLargePage(shard.shardId),
+                nowNs);
         if (isLarge && shard.isAwaitingReply()) {
             nextLargeRequestNs = nowNs + LARGE_REQUEST_INTERVAL_NS;
             shardsWithLargeRequest.add(shard);
@@ -333,13 +361,20 @@ public final class ChangeConsumer {
         } else if (reply instanceof ChangeMessage.Page page && exceedsBuffer(shard, page)) {
             shard.recordDroppedPage();
         } else if (reply instanceof ChangeMessage.Page page) {
-            addChunk(shard.applyPage(page, this::addCursor, nowNs));
+            byte[] chunk = shard.applyPage(page, this::addCursor, nowNs);
+            addChunk(chunk);
+            largePages.recordPage(shard.shardId, chunk.length);
             hasOversizedPage |= shard.assembler.hasOversizedCommit();
             limitWithheldBytes();
         } else if (reply instanceof ChangeMessage.Present present) {
             handlePresent(shard, present);
         } else if (reply instanceof ChangeMessage.CostRefusal refusal) {
             shard.recordCostRefusal(refusal.cost());
+        } else if (reply instanceof ChangeMessage.Failure refusal
+                && refusal.error().code() == ErrorCode.TOO_LARGE
+                && !largePages.acceptsLargePage(shard.shardId)) {
+            largePages.recordRefusal(shard.shardId);
+            shard.recordDroppedPage();
         } else if (reply instanceof ChangeMessage.Failure refusal) {
             CallError error = refusal.error();
             ShardRange range = error.redirect();

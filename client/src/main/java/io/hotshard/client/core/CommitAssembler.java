@@ -113,9 +113,14 @@ final class CommitAssembler {
      */
     byte @Nullable [] assemblePage(List<RangeCursor> cursors, ChangeMessage.Page page, boolean isReplay, long nowNs) {
         loans.startPage(cursors, nowNs);
+        List<LoanUpdate> updates = Objects.requireNonNullElse(page.loanUpdates(), List.of());
+        if (updates.isEmpty() && loans.isEmpty() && oversizedByHash.isEmpty() && !isReplay) {
+            // This saves two copies of a page that can be large.
+            return page.changes();
+        }
         PageOutput output = new PageOutput(isReplay);
         int offset = 0;
-        for (LoanUpdate update : Objects.requireNonNullElse(page.loanUpdates(), List.<LoanUpdate>of())) {
+        for (LoanUpdate update : updates) {
             output.addChanges(page.changes(), offset, update.changeOffset());
             output.applyUpdate(update);
             offset = update.changeOffset();

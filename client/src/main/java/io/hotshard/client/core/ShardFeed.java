@@ -214,7 +214,12 @@ final class ShardFeed {
     }
 
     /** Sends the next request if its node is connected. Returns when to continue at the latest. */
-    long sendRequest(Subscription subscription, ChangeMessage.Locate selection, int maxBytes, long nowNs) {
+    long sendRequest(
+            Subscription subscription,
+            ChangeMessage.Locate selection,
+            int maxBytes,
+            boolean acceptsLargePage,
+            long nowNs) {
         List<Integer> nodeIds = getReplicaNodeIds();
         NodeConnection node = nodeIds.isEmpty() ? null : pool.getNode(rotation.getNodeId(nodeIds));
         if (node != null) {
@@ -235,12 +240,16 @@ final class ShardFeed {
         } else {
             requestNode = node;
             requestId++;
-            node.sendRequest(createRequest(subscription, selection, maxBytes).encodeFrame(shardId), nowNs);
+            node.sendRequest(
+                    createRequest(subscription, selection, maxBytes, acceptsLargePage)
+                            .encodeFrame(shardId),
+                    nowNs);
         }
         return nowNs + MIN_INTERVAL_NS;
     }
 
-    private ChangeMessage createRequest(Subscription subscription, ChangeMessage.Locate selection, int maxBytes) {
+    private ChangeMessage createRequest(
+            Subscription subscription, ChangeMessage.Locate selection, int maxBytes, boolean acceptsLargePage) {
         if (hasUnlocatedCursor()
                 || (subscription.exitWhenIdle() && hasAnswered && presentIndex == RangeCursor.NO_INDEX)) {
             return new ChangeMessage.Locate(requestId, selection.loanTableIds(), selection.slice());
@@ -258,7 +267,8 @@ final class ShardFeed {
                 hasAnswered ? maxBytes : 1,
                 hasAnswered ? MAX_WAIT_MS : 0,
                 rotation.getMaxCost(),
-                new ChangeMessage.LoanOptions(selection.loanTableIds(), replayEnds, assembler.mustPauseSnapshot()));
+                new ChangeMessage.LoanOptions(selection.loanTableIds(), replayEnds, assembler.mustPauseSnapshot()),
+                acceptsLargePage);
     }
 
     boolean hasUnlocatedCursor() {

@@ -7,6 +7,7 @@ import io.hotshard.cluster.backup.BackupMessage.LogGap;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.feed.ChangeSource;
+import io.hotshard.cluster.feed.ReadAdmission;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.RangeMap;
@@ -61,10 +62,18 @@ public final class ArchiveService {
             return;
         }
         long readableIndex = source.getLog().getReadableIndex();
+        ReadAdmission admission = source.createReadAdmission();
         source.getLog()
                 .readEntries(
                         request.afterIndex(),
                         Math.clamp(request.maxBytes(), 1, MAX_CHUNK_BYTES),
-                        entries -> onReply.accept(new LogChunk(entries, readableIndex)));
+                        admission,
+                        entries -> {
+                            onReply.accept(
+                                    entries.isEmpty() && admission.hasRefused()
+                                            ? new Refusal("the replica " + ReadAdmission.REFUSAL)
+                                            : new LogChunk(entries, readableIndex));
+                            admission.releaseBytes();
+                        });
     }
 }

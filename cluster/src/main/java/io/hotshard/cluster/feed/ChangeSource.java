@@ -4,6 +4,8 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.engine.batch.ShardLineage;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.heap.HeapLease;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.engine.move.ServingState;
 import io.hotshard.engine.move.StoredMoves;
@@ -37,6 +39,7 @@ public final class ChangeSource {
     private final int nodeId;
     private final LongSupplier nodeCallsPerSecond;
     private final IntSupplier clusterVersion;
+    private final HeapLease readLease;
 
     ChangeSource(EngineContext context, LogReader log, Disk disk, LongSupplier nodeCallsPerSecond) {
         this.shardId = context.shardId();
@@ -44,6 +47,7 @@ public final class ChangeSource {
         this.clusterVersion = context.clusterVersion();
         this.store = context.store();
         this.replica = log.replica();
+        this.readLease = context.heap().openReplicaLease(HeapPool.CLIENT_REPLIES);
         this.log = log;
         this.disk = disk;
         this.nodeCallsPerSecond = nodeCallsPerSecond;
@@ -52,6 +56,11 @@ public final class ChangeSource {
     /** Returns the newest version that can have written rows. A borrower can run it before this shard does. */
     static long readWriterVersion(RowStore rows) {
         return ShardLineage.readValue(rows).lastVersion();
+    }
+
+    /** Returns the admission of one read of the log. */
+    public ReadAdmission createReadAdmission() {
+        return new ReadAdmission(readLease);
     }
 
     public LogReader getLog() {

@@ -30,14 +30,19 @@ public record LogReader(Replica replica, SegmentedLog log) {
 
     /**
      * Passes onRead about maxBytes of the consecutive entries after afterIndex that are readable now. A concurrent
-     * compaction can shorten the list, even to none. If there is nothing to read, onRead runs before this returns.
+     * compaction or admission can shorten the list, even to none. If there is nothing to read, onRead runs before this returns.
      */
-    public void readEntries(long afterIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
-        continueRead(afterIndex, getReadableIndex(), maxBytes, new ArrayList<>(), onRead);
+    public void readEntries(long afterIndex, int maxBytes, ReadAdmission admission, Consumer<List<LogEntry>> onRead) {
+        continueRead(afterIndex, getReadableIndex(), maxBytes, admission, new ArrayList<>(), onRead);
     }
 
     private void continueRead(
-            long afterIndex, long lastIndex, int maxBytes, List<LogEntry> entries, Consumer<List<LogEntry>> onRead) {
+            long afterIndex,
+            long lastIndex,
+            int maxBytes,
+            ReadAdmission admission,
+            List<LogEntry> entries,
+            Consumer<List<LogEntry>> onRead) {
         if (afterIndex >= Math.min(lastIndex, getReadableIndex()) || maxBytes <= 0 || !canReadAfter(afterIndex)) {
             onRead.accept(entries);
             return;
@@ -50,12 +55,12 @@ public record LogReader(Replica replica, SegmentedLog log) {
                     remainingBytes -= ENTRY_OVERHEAD_BYTES + entry.payload().length;
                 }
             }
-            continueRead(afterIndex + part.size(), lastIndex, remainingBytes, entries, onRead);
+            continueRead(afterIndex + part.size(), lastIndex, remainingBytes, admission, entries, onRead);
         };
         if (afterIndex >= log.getStartPosition().index()) {
-            log.readEntries(afterIndex + 1, maxBytes, onPartRead);
+            log.readEntries(afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead, () -> false);
         } else {
-            log.getRetainedLog().readEntries(afterIndex + 1, maxBytes, onPartRead);
+            log.getRetainedLog().readEntries(afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead);
         }
     }
 }

@@ -29,12 +29,12 @@ final class PageBuilder implements EffectSink {
     private final BitSet tableIds;
     private final long minCatalogVersion;
     private final @Nullable LoanOptions loanOptions;
-    private final ChangeWriter changes = new ChangeWriter();
     private final List<LoanUpdate> loanUpdates = new ArrayList<>();
 
     /** The ranges that get the effects of the current batch. */
     private final List<ShardRange> deliveredRanges = new ArrayList<>();
 
+    private ChangeWriter changes = new ChangeWriter();
     private List<RangeCursor> cursors;
     private @Nullable ShardRange lostRange;
     private boolean hasHandoff;
@@ -77,8 +77,15 @@ final class PageBuilder implements EffectSink {
                 .toList();
     }
 
-    byte[] getChanges() {
-        return changes.toByteArray();
+    int getChangeBytes() {
+        return changes.getLength();
+    }
+
+    /** Also drops the buffer, which can be large. */
+    byte[] takeChanges() {
+        byte[] encodedChanges = changes.toByteArray();
+        changes = new ChangeWriter();
+        return encodedChanges;
     }
 
     /** Returns null if there are no loan options. */

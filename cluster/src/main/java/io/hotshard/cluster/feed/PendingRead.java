@@ -1,5 +1,7 @@
 package io.hotshard.cluster.feed;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
 import io.hotshard.engine.batch.BatchCounters;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
@@ -18,6 +20,10 @@ import org.agrona.collections.MutableInteger;
 /** One request for changes. It scans the next rows of a snapshot or waits for an entry, and then reads the log. */
 final class PendingRead {
     private static final int MAX_PAGE_BYTES = 1024 * 1024;
+
+    /** A page can exceed its request's maxBytes by one entry. Above this, the request must accept large pages. */
+    private static final int MAX_SMALL_PAGE_BYTES = 2 * MAX_PAGE_BYTES;
+
     private static final long MAX_WAIT_MS = 1_000;
 
     /** How long a replica may take to reach a cursor that another one has advanced. */
@@ -141,16 +147,27 @@ final class PendingRead {
                 source.sendsLoanUpdates() ? request.loans() : null,
                 ChangeSource.readWriterVersion(source.store.getRows()),
                 cursors);
+        ReadAdmission admission = source.createReadAdmission();
         Consumer<byte[]> onEncoded = frame -> {
             readCount.decrement();
             source.lag.recordPage(shardTimeMs - Math.min(shardTimeMs, page.getFirstBatchTimeMs()), nowNs);
             connection.sendFrame(frame);
+            admission.releaseBytes();
         };
         readCount.increment();
-        source.log.readEntries(afterIndex, steps.isEmpty() ? maxBytes : SNAPSHOT_LOG_FACTOR * maxBytes, entries -> {
-            Supplier<byte[]> encoder =
-                    () -> encodePage(page.mergeChanges(entries, steps), cost, entries.size() < entryCount);
-            if (entries.isEmpty() && steps.isEmpty()) {
+        int readBytes = steps.isEmpty() ? maxBytes : SNAPSHOT_LOG_FACTOR * maxBytes;
+        source.log.readEntries(afterIndex, readBytes, admission, entries -> {
+            boolean hasUnreadEntries = entries.size() < entryCount;
+            Supplier<byte[]> encoder = () -> {
+                page.mergeChanges(entries, steps);
+                // A large entry is then garbage before its page is copied.
+                entries.clear();
+                return encodePage(page, cost, hasUnreadEntries);
+            };
+            if (entries.isEmpty() && admission.hasRefused()) {
+                // An empty page would reset the timeout of a consumer whose previous request still holds the lease.
+                onEncoded.accept(encodeFailure(source.createRefusal(ReadAdmission.REFUSAL)));
+            } else if (entries.isEmpty() && steps.isEmpty()) {
                 onEncoded.accept(encoder.get());
             } else {
                 source.disk.submit(Disk.Queue.READ, _ -> encoder.get(), onEncoded);
@@ -163,11 +180,15 @@ final class PendingRead {
         if (lostRange != null) {
             return encodeFailure(source.createLossError(lostRange));
         }
+        if (!request.acceptsLargePage() && page.getChangeBytes() > MAX_SMALL_PAGE_BYTES) {
+            String message = "the page has changeBytes=" + page.getChangeBytes() + ", and acceptsLargePage is false";
+            return encodeFailure(new CallError(ErrorCode.TOO_LARGE, Outcome.NOT_APPLIED, message));
+        }
         List<RangeCursor> cursors = page.getCursors();
         boolean hasMore = hasUnreadEntries
                 || (!isSnapshotPaused() && cursors.stream().anyMatch(cursor -> cursor.snapshotKey() != null));
         return new ChangeMessage.Page(
-                        request.requestId(), cursors, cost, hasMore, page.getChanges(), page.getLoanUpdates())
+                        request.requestId(), cursors, cost, hasMore, page.takeChanges(), page.getLoanUpdates())
                 .encodeFrame(source.shardId);
     }
 

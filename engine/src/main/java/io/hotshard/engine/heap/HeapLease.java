@@ -1,13 +1,14 @@
 package io.hotshard.engine.heap;
 
 import io.hotshard.engine.heap.HeapBudget.PoolUsage;
+import io.hotshard.protocol.MemoryLease;
 
 /**
  * The large units of work of one user, each of which can exceed a whole {@link HeapPool}. Unlike a {@link HeapAccount}, a lease
  * has no reservation, so all leases together exceed the pool's shared half by at most one unit. Nothing signals a release, so
  * a refused user tries again later. Thread-safe.
  */
-public final class HeapLease implements AutoCloseable {
+public final class HeapLease implements MemoryLease, AutoCloseable {
     private final PoolUsage pool;
 
     // These are guarded by pool.
@@ -19,6 +20,7 @@ public final class HeapLease implements AutoCloseable {
     }
 
     /** Charges byteCount, of any size, unless this lease is closed or the pool's leases fill its shared half. */
+    @Override
     public boolean tryAcquireBytes(long byteCount) {
         synchronized (pool) {
             if (closed || pool.leasedBytes > pool.limitBytes / 2) {
@@ -30,6 +32,7 @@ public final class HeapLease implements AutoCloseable {
     }
 
     /** Has no effect on a closed lease. */
+    @Override
     public void releaseBytes(long byteCount) {
         synchronized (pool) {
             if (!closed) {

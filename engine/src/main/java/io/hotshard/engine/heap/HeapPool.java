@@ -13,7 +13,7 @@ public enum HeapPool {
     OUTGOING_PEER_FRAMES(3),
     /** The queued calls and the answers of the relays for other nodes' leaders, in equal shares. */
     RELAYS(4),
-    /** The bodies of HTTP requests, until their calls have ended. */
+    /** The bodies of HTTP requests, until their calls have ended, and the large pages of streams. */
     HTTP_REQUESTS(6),
     /** Calls in the leaders' queues, in equal shares. */
     CALL_QUEUES(14),
@@ -23,7 +23,7 @@ public enum HeapPool {
     BATCHES(6),
     /** Committed replies that wait for their frame, and the arrays that streams keep for them, in equal shares. */
     ANSWERS(4),
-    /** Frames for binary clients that wait for the thread of their sockets. */
+    /** Frames for binary clients that wait for the thread of their sockets, and the large entries that replies are built from. */
     CLIENT_REPLIES(6),
     /** Committed entries that replicas keep in memory until they have applied or sent them, in equal shares. */
     LOG_CACHES(12),

@@ -74,7 +74,11 @@ public sealed interface ChangeMessage {
         }
     }
 
-    /** Asks any replica for the {@link Page} that follows ranges. It waits up to maxWaitMs for an entry. */
+    /**
+     * Asks any replica for the {@link Page} that follows ranges. It waits up to maxWaitMs for an entry.
+     *
+     * @param acceptsLargePage if false, the failure TOO_LARGE replaces a page of several MiB. Release 0.4.0 ignores it.
+     */
     record Read(
             int requestId,
             BitSet tableIds,
@@ -82,12 +86,13 @@ public sealed interface ChangeMessage {
             int maxBytes,
             int maxWaitMs,
             int maxCost,
-            @Nullable LoanOptions loans)
+            @Nullable LoanOptions loans,
+            boolean acceptsLargePage)
             implements ChangeMessage {
         /** Asks for no loan updates. */
         public Read(
                 int requestId, BitSet tableIds, List<RangeCursor> ranges, int maxBytes, int maxWaitMs, int maxCost) {
-            this(requestId, tableIds, ranges, maxBytes, maxWaitMs, maxCost, null);
+            this(requestId, tableIds, ranges, maxBytes, maxWaitMs, maxCost, null, true);
         }
     }
 
@@ -133,6 +138,9 @@ public sealed interface ChangeMessage {
             writer.writeVarLong(read.maxBytes);
             writer.writeVarLong(read.maxWaitMs);
             writer.writeVarLong(read.maxCost);
+            if (read.loans != null || !read.acceptsLargePage) {
+                writer.writeBoolean(read.acceptsLargePage);
+            }
             if (read.loans != null) {
                 read.loans.encode(writer);
             }
@@ -141,10 +149,13 @@ public sealed interface ChangeMessage {
             RangeCursor.encodeList(page.ranges, writer);
             writer.writeVarLong(page.cost);
             writer.writeBoolean(page.hasMore);
-            writer.writeSizedBytes(page.changes);
+            writer.writeVarLong(page.changes.length);
+            ByteWriter suffix = new ByteWriter();
             if (page.loanUpdates != null) {
-                LoanUpdate.encodeList(page.loanUpdates, writer);
+                LoanUpdate.encodeList(page.loanUpdates, suffix);
             }
+            // This copies the changes only once.
+            return Frames.joinParts(new byte[][] {writer.toByteArray(), page.changes, suffix.toByteArray()});
         } else if (this instanceof Failure failure) {
             writeHeader(writer, Kind.FAILURE);
             failure.error.encode(writer);
@@ -180,15 +191,7 @@ public sealed interface ChangeMessage {
                         HistoryPosition.decode(reader),
                         ShardRange.decodeList(reader),
                         reader.hasRemaining() ? RangeCursor.decodeList(reader).get(0) : null);
-            case READ ->
-                new Read(
-                        requestId,
-                        readTableIds(reader),
-                        RangeCursor.decodeList(reader),
-                        reader.readVarInt(),
-                        reader.readVarInt(),
-                        reader.readVarInt(),
-                        reader.hasRemaining() ? LoanOptions.decode(reader) : null);
+            case READ -> decodeRead(requestId, reader);
             case PAGE ->
                 new Page(
                         requestId,
@@ -200,6 +203,17 @@ public sealed interface ChangeMessage {
             case FAILURE -> new Failure(requestId, CallError.decode(reader));
             case COST_REFUSAL -> new CostRefusal(requestId, reader.readVarInt());
         };
+    }
+
+    private static Read decodeRead(int requestId, ByteReader reader) {
+        BitSet tableIds = readTableIds(reader);
+        List<RangeCursor> ranges = RangeCursor.decodeList(reader);
+        int maxBytes = reader.readVarInt();
+        int maxWaitMs = reader.readVarInt();
+        int maxCost = reader.readVarInt();
+        boolean acceptsLargePage = !reader.hasRemaining() || reader.readBoolean();
+        LoanOptions loans = reader.hasRemaining() ? LoanOptions.decode(reader) : null;
+        return new Read(requestId, tableIds, ranges, maxBytes, maxWaitMs, maxCost, loans, acceptsLargePage);
     }
 
     private static BitSet readTableIds(ByteReader reader) {

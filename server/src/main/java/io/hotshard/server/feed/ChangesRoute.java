@@ -7,6 +7,9 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.engine.heap.HeapLease;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.json.ChangeJsonWriter;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.AdminPaths;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The administrative route that streams the change feed. This node is then the consumer of all shards. */
 public final class ChangesRoute {
-    // Together these bound the heap that the streams take.
+    // Together these bound the heap that the streams take without a lease.
     private static final int MAX_STREAM_COUNT = 8;
     private static final int BUFFER_BYTES = 1024 * 1024;
 
@@ -56,9 +59,11 @@ public final class ChangesRoute {
 
     private final Supplier<HotshardClient> clients;
     private final Supplier<FrontEndSchemas> schemas;
+    private final HeapBudget heap;
     private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
 
-    public ChangesRoute(Supplier<HotshardClient> clients, Supplier<FrontEndSchemas> schemas) {
+    public ChangesRoute(Supplier<HotshardClient> clients, Supplier<FrontEndSchemas> schemas, HeapBudget heap) {
+        this.heap = heap;
         this.clients = clients;
         this.schemas = schemas;
     }
@@ -80,9 +85,11 @@ public final class ChangesRoute {
             }
         }
         selection.tables().forEach(this::requireTable);
-        JsonChangeFeed feed = openFeed(selection);
+        HeapLease pageLease = heap.openLease(HeapPool.HTTP_REQUESTS);
+        JsonChangeFeed feed = openFeed(selection, pageLease);
         return ApiResponse.createJsonStream(stream -> {
-            try (feed) {
+            try (pageLease;
+                    feed) {
                 ChangeJsonWriter output = new ChangeJsonWriter(stream, quotesLargeIntegers);
                 try {
                     if (Request.isSet(selection.snapshotCursorOnly())) {
@@ -117,7 +124,7 @@ public final class ChangesRoute {
     }
 
     /** Takes a permit, unless it throws. */
-    private JsonChangeFeed openFeed(Request request) {
+    private JsonChangeFeed openFeed(Request request, HeapLease pageLease) {
         if (!streamPermits.tryAcquire()) {
             throw new HotshardException(
                     ErrorCode.OVERLOADED,
@@ -126,8 +133,14 @@ public final class ChangesRoute {
         }
         try {
             return new JsonChangeFeed(
-                    clients.get(), this::selectDeclarations, request.tables(), request.createOptions(), BUFFER_BYTES);
+                    clients.get(),
+                    this::selectDeclarations,
+                    request.tables(),
+                    request.createOptions(),
+                    BUFFER_BYTES,
+                    pageLease);
         } catch (IOException | RuntimeException e) {
+            pageLease.close();
             streamPermits.release();
             throw new CompletionException(e);
         }

@@ -12,12 +12,14 @@ import io.hotshard.client.EncodedChangeFeed;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.FeedCursor;
+import io.hotshard.protocol.MemoryLease;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.json.ChangeJsonWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change feed as JSON Lines, for the changes command and the HTTP route. It follows the deploys of the application. */
 public final class JsonChangeFeed implements AutoCloseable {
@@ -39,20 +41,21 @@ public final class JsonChangeFeed implements AutoCloseable {
     private final EncodedChangeFeed feed;
     private long version;
 
-    /** Blocks until the feed has started. */
+    /** Blocks until the feed has started. Large pages wait for pageLease, if there is one. */
     public JsonChangeFeed(
             HotshardClient client,
             DeclarationSource source,
             List<String> tableNames,
             ChangeFeedOptions options,
-            int bufferBytes)
+            int bufferBytes,
+            @Nullable MemoryLease pageLease)
             throws IOException {
         Declarations declarations = source.fetchDeclarations(0);
         tableNames.forEach(name -> tables.add(requireTable(declarations.catalog(), name)));
         this.source = source;
         this.initialHistory = declarations.catalog().getHistory();
         this.version = declarations.version();
-        this.feed = client.openEncodedChangeFeed(tables, options, bufferBytes);
+        this.feed = client.openEncodedChangeFeed(tables, options, bufferBytes, pageLease);
     }
 
     /**

@@ -21,6 +21,7 @@ import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.cluster.node.SettingListener;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.server.ReleaseName;
 import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.access.TokenList;
@@ -223,6 +224,10 @@ public final class Node implements AutoCloseable {
 
     public Catalog getCatalog() {
         return runtime.getCatalog();
+    }
+
+    public HeapBudget getHeapBudget() {
+        return runtime.getMemoryBudget().getHeap();
     }
 
     public InjectedFaults getInjectedFaults() {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,13 +85,13 @@ public final class RetainedLog {
     }
 
     /** Reads like {@link Log#readEntries}. The list is empty if the segment is absent, damaged or being renamed. */
-    public void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    public void readEntries(long fromIndex, int maxBytes, IntPredicate admitsBytes, Consumer<List<LogEntry>> onRead) {
         RetainedSegment segment = findSegment(fromIndex);
         boolean isReadable = segment != null && !convertingSegments.contains(segment);
         Disk.Task<Runnable> read = files -> {
             try {
                 List<LogEntry> entries = isReadable
-                        ? Objects.requireNonNull(segment).readEntries(files, fromIndex, maxBytes)
+                        ? Objects.requireNonNull(segment).readEntries(files, fromIndex, maxBytes, admitsBytes)
                         : List.of();
                 return () -> onRead.accept(entries);
             } catch (IOException error) {

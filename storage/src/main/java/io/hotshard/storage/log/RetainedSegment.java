@@ -5,6 +5,7 @@ import io.hotshard.storage.disk.FileSystem.OpenFile;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -54,8 +55,9 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
         return NAME_PREFIX + firstIndex + "-" + lastIndex + "-" + endOffset + "-" + timeMs;
     }
 
-    /** Reads the entry at fromIndex, and as many later ones as fit in maxBytes. Damage causes an IOException. */
-    List<LogEntry> readEntries(FileSystem files, long fromIndex, int maxBytes) throws IOException {
+    /** Reads the entry at fromIndex, and as many later ones as fit in maxBytes, if admitsBytes accepts their size. Damage causes an IOException. */
+    List<LogEntry> readEntries(FileSystem files, long fromIndex, int maxBytes, IntPredicate admitsBytes)
+            throws IOException {
         long maxIndex = Math.min(lastIndex, fromIndex + maxBytes / LogRecord.HEADER_BYTES);
         int[] offsets = new int[(int) (maxIndex - fromIndex + 2)];
         try (OpenFile file = files.openFile(getFileName())) {
@@ -70,6 +72,9 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
         int count = 1;
         while (count < offsets.length - 1 && offsets[count + 1] - offsets[0] <= maxBytes) {
             count++;
+        }
+        if (!admitsBytes.test(offsets[count] - offsets[0])) {
+            return List.of();
         }
         List<LogEntry> entries = new SegmentRead(
                         getFileName(), header.sequence(), Arrays.copyOf(offsets, count), offsets[count])

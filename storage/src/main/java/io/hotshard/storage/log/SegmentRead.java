@@ -25,6 +25,10 @@ record SegmentRead(String fileName, long sequence, int[] startOffsets, int endOf
                 segment.getFileName(), segment.getSequence(), startOffsets, segment.getEntryEndOffset(toIndex));
     }
 
+    int countBytes() {
+        return endOffset - startOffsets[0];
+    }
+
     List<LogEntry> readEntries(FileSystem files) throws IOException {
         ByteBuffer bytes;
         try (OpenFile file = files.openFile(fileName)) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -247,13 +248,26 @@ public final class SegmentedLog implements Log, AutoCloseable {
     @Override
     public void readEntries(
             long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError) {
+        readEntries(fromIndex, maxBytes, _ -> true, onRead, onReadError);
+    }
+
+    /** Reads no entries unless admitsBytes, which runs on a disk thread, accepts their size. */
+    public void readEntries(
+            long fromIndex,
+            int maxBytes,
+            IntPredicate admitsBytes,
+            Consumer<List<LogEntry>> onRead,
+            BooleanSupplier onReadError) {
         Segment segment = index.findSegment(fromIndex);
         Disk.Task<List<LogEntry>> read;
         if (fromIndex > evictedIndex) {
             List<LogEntry> entries = collectCachedEntries(fromIndex, maxBytes);
-            read = _ -> entries;
+            int byteCount =
+                    entries.stream().mapToInt(entry -> entry.payload().length).sum();
+            read = _ -> admitsBytes.test(byteCount) ? entries : List.of();
         } else {
-            read = SegmentRead.planRead(segment, fromIndex, evictedIndex, maxBytes)::readEntries;
+            SegmentRead plan = SegmentRead.planRead(segment, fromIndex, evictedIndex, maxBytes);
+            read = files -> admitsBytes.test(plan.countBytes()) ? plan.readEntries(files) : List.of();
         }
         long expectedRemovalCount = removalCount.get();
         OptionalReads.submitRead(

@@ -167,7 +167,7 @@ class RetainedLogTest {
 
     private List<LogEntry> readEntries(long fromIndex, int maxBytes) {
         List<LogEntry> entries = new ArrayList<>();
-        log.getRetainedLog().readEntries(fromIndex, maxBytes, entries::addAll);
+        log.getRetainedLog().readEntries(fromIndex, maxBytes, _ -> true, entries::addAll);
         disk.runUntilIdle();
         return entries;
     }
