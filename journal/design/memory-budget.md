@@ -66,8 +66,13 @@ the generator shared three cores, so every run was invalid for its send lag, and
 
 Two runs that killed the leader shed 104,047 and 227,354 calls. The reports name the client's shedding, and the second run gave the peaks above.
 
+**Large entries.** One entry can have 57 MiB, which no account may add to its pool. Such units take a `HeapLease`, which has no reservation: all leases
+of a pool together exceed its shared half by one unit. [Deletions](../bugs/replication/concurrent-large-deletions.md),
+[the feed](../bugs/replication/feed-of-large-entries.md) and [replication](../bugs/replication/catch-up-of-large-entries.md) use six pools that way.
+
 **Not covered.**
 
+- A lease counts an entry once, but its holder briefly has two or three copies. All six uses at once can exceed a heap of 512 MiB.
 - Each account can exceed its part by one unit of work. For a move, that is a chunk of up to 16 MiB.
 - An application's static data and expanded jar, the spare buffers of leaders that are never idle, and the warm-up's scratch nodes use the collector's reserve.
 - Up to 1 MiB for each peer that is being dialed is on the heap, but charged to the socket pool. The partial frames of peers are not charged.

@@ -28,6 +28,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.MachineLoad;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.CommitPoint;
+import io.hotshard.replication.EntryLeases;
 import io.hotshard.replication.Members;
 import io.hotshard.replication.RaftReplica;
 import io.hotshard.replication.Replica;
@@ -151,6 +152,10 @@ public final class ShardReplica implements AutoCloseable {
                         environment.clock(),
                         environment.random()));
         this.replica = engine.getReplica();
+        replica.setEntryLeases(new EntryLeases(
+                context.heap().openReplicaLease(HeapPool.RECEIVED_PEER_FRAMES),
+                context.heap().openReplicaLease(HeapPool.OUTGOING_PEER_FRAMES),
+                context.heap().openReplicaLease(HeapPool.LOG_CACHES)));
         if (arbiterFiles == null) {
             // An arbiter does not poll its DiskMonitor. Its checkpoint is smaller than the entries that it replaces.
             replica.setTransferAdmission(disk);

@@ -1,6 +1,7 @@
 package io.hotshard.replication;
 
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.MemoryLease;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
@@ -22,6 +23,8 @@ final class Applier {
     /** Committed entries read from disk. They are consecutive, and the first follows appliedPosition. */
     private final ArrayDeque<LogEntry> prefetchedEntries = new ArrayDeque<>();
 
+    private final EntryCharge readCharge = new EntryCharge();
+    private MemoryLease lease = MemoryLease.UNLIMITED;
     private long prefetchedBytes;
     private boolean reading;
     private LogPosition appliedPosition;
@@ -39,6 +42,10 @@ final class Applier {
         appliedPosition = position;
         checkpointEndPosition = endPosition;
         commitIndex = position.index();
+    }
+
+    void setLease(MemoryLease newLease) {
+        lease = newLease;
     }
 
     long getCommitIndex() {
@@ -103,6 +110,9 @@ final class Applier {
 
     /** Applies committed entries for about SLICE_NS. Returns whether another call could apply more at once. */
     boolean applySlice() {
+        if (readCharge.isCharged() && !reading && prefetchedEntries.isEmpty()) {
+            readCharge.releaseBytes();
+        }
         long backlog = commitIndex - appliedPosition.index();
         long newlyCommittedCount = commitIndex - commitIndexAtLastSlice;
         commitIndexAtLastSlice = commitIndex;
@@ -172,7 +182,9 @@ final class Applier {
         if (reading
                 || prefetchedBytes >= RaftLog.CHUNK_BYTES
                 || fromIndex > commitIndex
-                || log.findCachedEntry(fromIndex) != null) {
+                || log.findCachedEntry(fromIndex) != null
+                || readCharge.isCharged()
+                || !readCharge.tryChargeRead(lease, log, fromIndex)) {
             return;
         }
         reading = true;

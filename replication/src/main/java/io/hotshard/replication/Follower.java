@@ -27,7 +27,7 @@ final class Follower implements Role {
     private final ReplicaContext context;
     private final Log log;
     private final Takeover takeover;
-    private final FrameAssembler frameAssembler = new FrameAssembler();
+    private final FrameAssembler frameAssembler;
 
     private int leaderNodeId = Frames.NO_NODE;
     private long leaderIncarnation = Identity.NO_INCARNATION;
@@ -47,6 +47,7 @@ final class Follower implements Role {
     Follower(ReplicaContext context) {
         this.context = context;
         log = context.log;
+        frameAssembler = new FrameAssembler(context);
         takeover = new Takeover(context);
         reportedDirectoryId = context.getIdentity().directoryId();
         resetElectionTimer();
@@ -311,6 +312,7 @@ final class Follower implements Role {
 
     @Override
     public long poll() {
+        frameAssembler.releaseFinishedFrame();
         long durableIndex = Math.min(matchedIndex, log.getDurableIndex());
         if (!context.canAcknowledgeEntries()) {
             durableIndex = 0;
@@ -355,6 +357,7 @@ final class Follower implements Role {
 
     @Override
     public void close() {
+        frameAssembler.dropFrame();
         closeCheckpointReceiver();
     }
 

@@ -7,16 +7,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the fragments of a {@link FrameSender}. An incomplete frame counts as lost once a later one has begun. A frame has
- * no maximum size, because a refused entry could never be replicated, so it is allocated only once all of it has arrived.
+ * no maximum size, because a refused entry could never be replicated, so it is allocated only once all of it has arrived. A
+ * large one also counts as lost while those of other replicas fill the node's memory, and the leader then repeats it.
  */
 final class FrameAssembler {
     private static final int NO_FRAME = -1;
 
+    /** Ends the charge of a frame that its leader has abandoned, or that waits for a stalled disk. */
+    private static final long CHARGE_TIMEOUT_NS = 5_000_000_000L;
+
     private final Map<Integer, byte[]> fragmentsByOffset = new HashMap<>();
+    private final EntryCharge charge = new EntryCharge();
+    private final ReplicaContext context;
+    private long chargeDeadlineNs;
     private long lastSequence;
     private long frameId;
     private int frameBytes = NO_FRAME;
     private long receivedBytes;
+
+    FrameAssembler(ReplicaContext context) {
+        this.context = context;
+    }
 
     long getLastSequence() {
         return lastSequence;
@@ -27,8 +38,9 @@ final class FrameAssembler {
         lastSequence = Math.max(lastSequence, fragment.sequence());
         if (fragment.frameId() > frameId) {
             frameId = fragment.frameId();
-            frameBytes = fragment.frameBytes();
             fragmentsByOffset.clear();
+            boolean isAdmitted = charge.tryChargeBytes(context.getEntryLeases().received(), fragment.frameBytes());
+            frameBytes = isAdmitted ? fragment.frameBytes() : NO_FRAME;
             receivedBytes = 0;
         }
         if (fragment.frameId() != frameId
@@ -36,6 +48,7 @@ final class FrameAssembler {
                 || fragmentsByOffset.putIfAbsent(fragment.offset(), fragment.bytes()) != null) {
             return null;
         }
+        chargeDeadlineNs = context.getNowNs() + CHARGE_TIMEOUT_NS;
         receivedBytes += fragment.bytes().length;
         if (receivedBytes < frameBytes) {
             return null;
@@ -45,5 +58,19 @@ final class FrameAssembler {
         fragmentsByOffset.clear();
         frameBytes = NO_FRAME;
         return frame;
+    }
+
+    void releaseFinishedFrame() {
+        if (charge.isCharged()
+                && (context.getNowNs() >= chargeDeadlineNs
+                        || (frameBytes == NO_FRAME && context.log.getDurableIndex() >= context.log.getLastIndex()))) {
+            dropFrame();
+        }
+    }
+
+    void dropFrame() {
+        fragmentsByOffset.clear();
+        frameBytes = NO_FRAME;
+        charge.releaseBytes();
     }
 }

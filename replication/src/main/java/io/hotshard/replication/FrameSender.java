@@ -140,6 +140,10 @@ final class FrameSender {
         return queuedFrames.isEmpty() ? Long.MAX_VALUE : probeDeadlineNs;
     }
 
+    boolean hasQueuedFrames() {
+        return !queuedFrames.isEmpty();
+    }
+
     /** The follower treats the queued frames as lost. */
     void dropQueuedFrames() {
         queuedFrames.clear();

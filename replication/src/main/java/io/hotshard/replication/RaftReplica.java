@@ -501,6 +501,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setEntryLeases(EntryLeases leases) {
+        context.setEntryLeases(leases);
+    }
+
+    @Override
     public void setTransferAdmission(TransferAdmission admission) {
         context.setTransferAdmission(admission);
     }

@@ -184,6 +184,9 @@ public interface Replica {
      */
     void setFilesRemoved(boolean removed);
 
+    /** Must precede the first input. Without it, large entries wait for no memory. */
+    void setEntryLeases(EntryLeases leases);
+
     /** Sets who decides whether this replica receives a checkpoint. A leader repeats a refused offer after 5 s. */
     void setTransferAdmission(TransferAdmission admission);
 

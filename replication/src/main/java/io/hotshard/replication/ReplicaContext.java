@@ -63,6 +63,7 @@ final class ReplicaContext {
     private boolean outOfMemory;
     private boolean nearlyFull;
     private DiskState diskState = DiskState.AVAILABLE;
+    private EntryLeases entryLeases = EntryLeases.UNLIMITED;
     private TransferAdmission transferAdmission = (_, _) -> true;
     private boolean spaceNeeded;
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
@@ -448,6 +449,15 @@ final class ReplicaContext {
 
     DiskState getDiskState() {
         return diskState;
+    }
+
+    void setEntryLeases(EntryLeases leases) {
+        entryLeases = leases;
+        applier.setLease(leases.applied());
+    }
+
+    EntryLeases getEntryLeases() {
+        return entryLeases;
     }
 
     void setTransferAdmission(TransferAdmission transferAdmission) {

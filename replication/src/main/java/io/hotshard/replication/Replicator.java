@@ -47,6 +47,7 @@ final class Replicator {
     private final boolean arbiter;
     private final AppendWindow window = new AppendWindow();
     private final FrameSender frameSender;
+    private final EntryCharge readCharge = new EntryCharge();
     private final FollowerClock clock;
     private final CatchUpThrottle throttle;
 
@@ -559,6 +560,9 @@ final class Replicator {
             startTransfer(false);
             return;
         }
+        if (!readCharge.tryChargeRead(context.getEntryLeases().sent(), log, nextIndex)) {
+            return;
+        }
         reading = true;
         log.readEntries(
                 nextIndex,
@@ -653,6 +657,10 @@ final class Replicator {
 
     /** Call this after sending entries. Returns the time by which to call it again. */
     long poll() {
+        // A follower that does not answer must not stop the others. Its frames are dropped with its connection.
+        if (readCharge.isCharged() && !reading && !(frameSender.hasQueuedFrames() && isReachable())) {
+            readCharge.releaseBytes();
+        }
         if (checkpointSender == null) {
             if (paused) {
                 offerCheckpointIfDue();
@@ -711,6 +719,7 @@ final class Replicator {
         probing = true;
         // Nothing needs the result of that read.
         onReadError = _ -> true;
+        readCharge.releaseBytes();
         closeCheckpointSender();
     }
 

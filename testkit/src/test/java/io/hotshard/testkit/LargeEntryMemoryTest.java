@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Large entries wait while other work has leased a pool of their node's heap, and small ones do not. */
 final class LargeEntryMemoryTest {
@@ -127,6 +129,54 @@ final class LargeEntryMemoryTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"RECEIVED_PEER_FRAMES", "OUTGOING_PEER_FRAMES"})
+    void delaysLargeEntryOfLaggingFollowerWhilePoolIsLeased(HeapPool pool) {
+        large.putDocuments(2 * ROW_COUNT);
+        large.checkConvergence();
+        ReplicaHost follower = findFollower();
+        follower.closeReplica();
+        large.submitDeletion(new Range(0, 2 * ROW_COUNT));
+        large.awaitCalls();
+        large.cluster.runFor(1_000);
+
+        assertFollowerWaitsForPool(follower, pool);
+    }
+
+    @Test
+    void delaysReplayOfLargeEntryWhileLogCachesAreLeased() {
+        large.putDocuments(2 * ROW_COUNT);
+        large.submitDeletion(new Range(0, 2 * ROW_COUNT));
+        large.checkConvergence();
+        ReplicaHost follower = findFollower();
+        follower.closeReplica();
+
+        assertFollowerWaitsForPool(follower, HeapPool.LOG_CACHES);
+    }
+
+    private void assertFollowerWaitsForPool(ReplicaHost closedFollower, HeapPool pool) {
+        long deletionIndex =
+                large.getDocumentShard().findLeader().findStatus().replica().appliedIndex();
+        List<HeapLease> leases = fillPool(pool);
+
+        closedFollower.openReplica();
+        large.cluster.runFor(1_000);
+        assertTrue(closedFollower.findStatus().replica().appliedIndex() < deletionIndex);
+        assertTrue(closedFollower.findStatus().rowCount() >= 2 * ROW_COUNT);
+
+        leases.forEach(HeapLease::close);
+        large.checkConvergence();
+        assertPoolIsFree(pool);
+    }
+
+    private ReplicaHost findFollower() {
+        SimulatedShard shard = large.getDocumentShard();
+        return shard.getHosts().stream()
+                .filter(host -> host != shard.findLeader())
+                .findFirst()
+                .orElseThrow();
+    }
+
     private List<ChangeConsumer> startStreamsBeforeDeletion() {
         large.putDocuments(ROW_COUNT);
         String cursor = readCurrentCursor();
@@ -184,6 +234,7 @@ final class LargeEntryMemoryTest {
 
     private void assertPoolIsFree(HeapPool pool) {
         large.cluster.waitUntilIdle(TIMEOUT_MS);
+        large.cluster.runFor(500);
         for (SimulatedNode node : large.cluster.getNodes()) {
             long usedBytes = node.getHeapBudget().getUsedBytes(pool);
             assertTrue(usedBytes < 1 << 20, "pool=" + pool + " has usedBytes=" + usedBytes);
