@@ -49,6 +49,9 @@ unsettled period began. A consumer that starts from it reads from H to L, drops 
 loans, which includes every loan of a period that lasts until L. The replica checks both positions against its history. The cursor stays small, whatever the number of loans.
 It also keeps the tables whose loans count, since a consumer may omit tables later.
 
+**Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second. While a partition has no withheld
+changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays, and expires with them.
+
 **The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.
 Every change that was acknowledged before the request has been released by L, which is what `--exit-when-idle` needs, and a new feed starts between two transactions.
 After 400 ms the leader refuses, and names its borrowers. It keeps one wait for each connection, which the next request continues, and drops it after 30 s without one. A new term or a move restarts the wait.
@@ -75,7 +78,7 @@ batch withholds nothing. Withheld changes are never merged, so a row that was in
 - Logs of any release have the loan records. In those of 0.4.0, overlapping loans have no gaps, so their commit can be large.
 - Replicas send loan changes only under cluster version 3, and only to a consumer that asks in a trailing field. So a cursor with a replay position, which is format 2, exists only after finalization.
 - A cursor of format 1 has no replay position. It continues without loss or repetition. One from 0.4.0 may already be within a transaction, and the loans that were open at it are unknown, so the rule holds from their return on.
-- A change's `commitId` can depend on whether it is read before or after finalization, and on the consumer's tables. `FeedChecker` therefore compares consumers' IDs only in runs without that finalization.
+- A change's `commitId` can depend on whether it is read before or after finalization, and on the consumer's tables. `FeedChecker` accepts two IDs for a change only if the consumer with the later one stored it after finalization, and the other one read the partition's log without loan updates at least through the commit before.
 - A Java client of 0.4.0 gets the pages that it got before, but the later `Present`. HTTP, TypeScript and Kafka consumers get the rule from the node.
 
 ## Cost
