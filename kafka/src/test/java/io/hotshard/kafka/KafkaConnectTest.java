@@ -49,7 +49,10 @@ final class KafkaConnectTest {
 
     @AfterEach
     void stopProcesses() throws Exception {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        // onExit of an ended process waits for whichever process now has its ID.
+        processes.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
         if (Files.exists(directory.resolve("cluster/cluster.json"))) {
             runHotshard("local", "stop", "--directory=" + directory.resolve("cluster"));
         }

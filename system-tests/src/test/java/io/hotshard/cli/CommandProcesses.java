@@ -30,7 +30,10 @@ public final class CommandProcesses implements AutoCloseable {
         }
 
         public void killProcess() {
-            process.destroyForcibly().onExit().join();
+            // onExit of an ended process waits for whichever process now has its ID.
+            if (process.isAlive()) {
+                process.destroyForcibly().onExit().join();
+            }
         }
     }
 

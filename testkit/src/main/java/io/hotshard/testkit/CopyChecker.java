@@ -18,10 +18,17 @@ final class CopyChecker {
 
     private boolean hadArbiter;
 
+    /** Whether the directory gives the shard neither replicas nor ranges. */
+    private boolean isAbandoned;
+
     /** That of the last leader that was polled. A recovery can lower it. */
     private long commitIndex;
 
     void observeRecord(ShardRecord record) {
+        isAbandoned = record.getDataNodeIds().isEmpty() && record.ranges().isEmpty();
+        if (record.getDataNodeIds().isEmpty()) {
+            return;
+        }
         minReplicaCount = Math.min(minReplicaCount, record.getDataNodeIds().size());
         hadArbiter |= record.replicas().isStable()
                 && !record.replicas().arbiterNodeIds().isEmpty();
@@ -61,8 +68,8 @@ final class CopyChecker {
         long copyCount = maxDurableIndexesByNodeId.entrySet().stream()
                 .filter(entry -> entry.getKey() != nodeId && entry.getValue() >= index)
                 .count();
-        // An abandoned shard has no replicas, and must hold no data.
-        if (index > 0 && minReplicaCount > 0 && copyCount <= minReplicaCount / 2) {
+        // All copies of an abandoned shard are deleted. The history's checks show whether it held a needed commit.
+        if (index > 0 && !isAbandoned && copyCount <= minReplicaCount / 2) {
             throw new AssertionError(host + " " + action + ", although index=" + index + " has only copyCount="
                     + copyCount + " on other nodes, of replicaCount=" + minReplicaCount);
         }

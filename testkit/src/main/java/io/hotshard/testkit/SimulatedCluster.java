@@ -264,6 +264,9 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     private void updateShards() {
+        latestState
+                .getShards()
+                .forEach(record -> getCopyChecker(record.shardId()).observeRecord(record));
         shards = (options.controlPlane() == null ? latestState.getDataShards() : latestState.getShards())
                 .stream()
                         .filter(record -> !record.getDataNodeIds().isEmpty())
@@ -310,7 +313,6 @@ public final class SimulatedCluster implements AutoCloseable {
     private SimulatedShard updateShard(ShardRecord record) {
         SimulatedShard shard = shardsById.computeIfAbsent(record.shardId(), _ -> new SimulatedShard(record, nodes));
         shard.setRecord(record);
-        getCopyChecker(record.shardId()).observeRecord(record);
         return shard;
     }
 

@@ -44,7 +44,10 @@ class RollingUpgradeTest {
 
     @AfterEach
     void killProcesses() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        // onExit of an ended process waits for whichever process now has its ID.
+        processes.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
     }
 
     @Test
