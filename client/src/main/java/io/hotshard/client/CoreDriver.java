@@ -55,8 +55,6 @@ final class CoreDriver {
     /** A failure that recurs must not open connections without a pause. */
     private static final long MIN_REPLACEMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long NODE_SOURCE_INTERVAL_MS = 1_000;
-
     private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
     private final EventLoop eventLoop;
@@ -76,9 +74,7 @@ final class CoreDriver {
     /** Also outlives it. */
     private final WatchTable watches;
 
-    private final NodeSource nodeSource;
-    private final Future<?> nodeSourceTimer;
-    private CompletableFuture<?> nodeSourceRead = CompletableFuture.completedFuture(null);
+    private final NodeSourcePoller nodeSourcePoller;
 
     private final Runnable pollTask = this::pollCore;
     private final Runnable timerTask = this::handleTimer;
@@ -138,9 +134,11 @@ final class CoreDriver {
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEED_SOURCE.nextLong()));
         this.core = coreFactory.apply(seedAddresses);
-        this.nodeSource = cluster.nodeSource();
-        this.nodeSourceTimer = eventLoop.scheduleWithFixedDelay(
-                this::readNodeSource, NODE_SOURCE_INTERVAL_MS, NODE_SOURCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        this.nodeSourcePoller = new NodeSourcePoller(
+                cluster.nodeSource(),
+                eventLoop,
+                () -> coreFailure == null && core.countConnectedNodes() == 0,
+                this::addSeeds);
         eventLoop.execute(pollTask);
         eventLoop.terminationFuture().addListener(terminationListener);
     }
@@ -162,14 +160,6 @@ final class CoreDriver {
             currentCore.addSeeds(addressesByNodeId);
             return currentCore;
         });
-    }
-
-    /** All known nodes can have been replaced while this process was paused or cut off. */
-    private void readNodeSource() {
-        if (coreFailure == null && nodeSourceRead.isDone() && core.countConnectedNodes() == 0) {
-            nodeSourceRead = CompletableFuture.supplyAsync(() -> listAddresses(nodeSource.listNodes()))
-                    .thenCompose(this::addSeeds);
-        }
     }
 
     SeenPositions getSeenPositions() {
@@ -289,7 +279,7 @@ final class CoreDriver {
 
     private void closeOnLoop() {
         closed = true;
-        nodeSourceTimer.cancel(false);
+        nodeSourcePoller.stopPolling();
         eventLoop.terminationFuture().removeListener(terminationListener);
         try {
             watches.closeWatches(createClosedCallError());

@@ -34,6 +34,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
     private final NettyConnector connector;
     private final ChangeConsumer consumer;
     private final Consumer<EncodedChangeFeed> onClosed;
+    private final NodeSourcePoller nodeSourcePoller;
 
     /** Completes with the error that every later method throws. */
     private final CompletableFuture<RuntimeException> termination = new CompletableFuture<>();
@@ -67,6 +68,8 @@ public final class EncodedChangeFeed implements AutoCloseable {
                 SystemClock.INSTANCE,
                 new SplittableRandom());
         consumer.setPageLease(pageLease);
+        this.nodeSourcePoller =
+                new NodeSourcePoller(cluster.nodeSource(), eventLoop, () -> !consumer.hasConnection(), this::addSeeds);
     }
 
     /** See {@link ChangeFeed#readPage}. It releases the lease of the previous page. */
@@ -136,6 +139,15 @@ public final class EncodedChangeFeed implements AutoCloseable {
         return value;
     }
 
+    private CompletableFuture<?> addSeeds(Map<Integer, String> addressesByNodeId) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    consumer.addSeeds(addressesByNodeId);
+                    pollConsumer();
+                },
+                eventLoop);
+    }
+
     private void pollConsumer() {
         if (timer != null) {
             timer.cancel(false);
@@ -165,6 +177,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
 
     private void terminateFeed(RuntimeException error) {
         if (termination.complete(error)) {
+            nodeSourcePoller.stopPolling();
             awaitedResult.completeExceptionally(error);
             runUnlessShutDown(this::pollConsumer);
             onClosed.accept(this);

@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.SystemFunctions;
+import io.hotshard.api.Table;
 import io.hotshard.cli.CommandProcesses.Child;
+import io.hotshard.client.ChangeFeed;
+import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
@@ -29,8 +32,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,14 +90,7 @@ final class RunningCommandsTest {
         ClientOptions options = ClientOptions.DEFAULT.withTimeout(TIMEOUT);
         try (HotshardClient client = HotshardClient.connect(cluster.file, options);
                 NodeTracker tracker = new NodeTracker(cluster.file)) {
-            int nodeId = new ClusterResizer(clusterPath)
-                    .addNode(
-                            LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(1), 1)
-                                    .getFirst(),
-                            false);
-            cluster.startNode(nodeId);
-            new AdminClient(ClusterFile.readFile(clusterPath)).waitUntilHealthy(TIMEOUT);
-            new ClusterResizer(clusterPath).removeNode(0, TIMEOUT);
+            int nodeId = replaceInitialNode();
             waitUntil(
                     "the clients without a file know the new node",
                     () -> client.getDirectory().getNodeCount() > nodeId
@@ -137,6 +135,34 @@ final class RunningCommandsTest {
         }
         workers.get(isStandingBy(workers.getFirst()) ? 1 : 0).killProcess();
         waitForArchive();
+    }
+
+    @Test
+    void feedThatWasPausedDuringTheReplacementReadsTheClusterFileAgain() throws Exception {
+        Table<?> table = CounterJar.BASE.loadCatalog(directory).findTable("counters");
+        EventLoopGroup group = Transports.createEventLoopGroup(1, "paused-client");
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        try (HotshardClient client = HotshardClient.create(
+                        ClusterFile.readFile(clusterPath), ClientOptions.DEFAULT.withTimeout(TIMEOUT), group);
+                ChangeFeed feed = client.openChangeFeed(List.of(table), ChangeFeedOptions.DEFAULT)) {
+            try {
+                group.execute(resumption::join);
+                // An open connection would receive the new directory.
+                cluster.stopNode(0);
+                cluster.startAllNodes();
+                replaceInitialNode();
+                cluster.stopNode(0);
+                runCommand(INCREMENT);
+            } finally {
+                resumption.complete(null);
+            }
+
+            waitUntil(
+                    "the feed has the change",
+                    () -> !feed.readPage(Duration.ofSeconds(1)).changes().isEmpty());
+        } finally {
+            group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+        }
     }
 
     @Test
@@ -211,6 +237,19 @@ final class RunningCommandsTest {
         String rows =
                 processes.startCommand("export counters --backup " + backupPath).awaitExit(0);
         assertTrue(rows.contains("\"count\":" + expectedCount), rows);
+    }
+
+    /** Returns the new node's ID. The removed node keeps running. */
+    private int replaceInitialNode() throws IOException {
+        int nodeId = new ClusterResizer(clusterPath)
+                .addNode(
+                        LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(1), 1)
+                                .getFirst(),
+                        false);
+        cluster.startNode(nodeId);
+        new AdminClient(ClusterFile.readFile(clusterPath)).waitUntilHealthy(TIMEOUT);
+        new ClusterResizer(clusterPath).removeNode(0, TIMEOUT);
+        return nodeId;
     }
 
     private Child startWorker() throws IOException {

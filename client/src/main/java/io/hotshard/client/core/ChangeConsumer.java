@@ -209,6 +209,15 @@ public final class ChangeConsumer {
                 <= maxStartNs;
     }
 
+    public boolean hasConnection() {
+        return pool.getNodes().stream().anyMatch(NodeConnection::isReady);
+    }
+
+    /** Adds nodes that the directory may not list yet. */
+    public void addSeeds(Map<Integer, String> addressesByNodeId) {
+        pool.addSeeds(addressesByNodeId);
+    }
+
     /** Explains why the consumer has not started, or makes no progress. */
     public String describeWait() {
         return shardsById.values().stream()
