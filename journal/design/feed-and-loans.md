@@ -68,7 +68,7 @@ from H and passes that commit on in parts, with no cursor until its end. So a no
 acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends
 its rows only to older calls, as it does for a parked scan, until a batch has ended without a loan. That takes about one loan's duration, and slow loans get a gap only after ten of them.
 It also reports contention, so that a younger call yields the rows that it holds while it waits for another. It gives up after 100 ms or two loans' duration, a timeout that doubles up to 3.2 s, and
-does not try again while an overdue loan is open. A gap uses only the messages of a scan, so it needs no cluster version. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
+does not try again while an overdue loan is open. After 1 s, the tables without such a loan get samples and gaps of their own, as the tables of a `Locate` do at once. A gap uses only the messages of a scan, so it needs no cluster version. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
 
 **Idle owners.** Every end of a loan changes its record, also if no row has changed or a recovered borrower answers a recall, and that effect closes a batch by itself. A loan that begins and ends within one
 batch withholds nothing. Withheld changes are never merged, so a row that was inserted and deleted meanwhile keeps both changes.

@@ -443,7 +443,7 @@ final class Lender {
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             KeyInterval key = loan.keys.readKey(index, messageKey);
-            if (lentPartitions.removeLentRow(key.partitionHash, loan.loanId)) {
+            if (lentPartitions.removeLentRow(key, loan.loanId)) {
                 links.closeBatchEarly();
             }
             if (returned != null) {

@@ -27,7 +27,6 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,10 +142,7 @@ public final class LoanManager {
      * null while the loans are unknown. It must run between batches.
      */
     public @Nullable BooleanSupplier watchLentPartitions(ShardRange range, BitSet tableIds) {
-        Stream<Long> lentHashes = lender.getLoans().stream().flatMap(loan -> loan.streamLentHashes(tableIds));
-        return fences.isPending()
-                ? null
-                : lender.getLentPartitions().watchPartitions(lentHashes.filter(range::containsHash));
+        return fences.isPending() ? null : lender.getLentPartitions().watchPartitions(range, tableIds);
     }
 
     /** Must follow the end of each batch. */
