@@ -10,6 +10,9 @@ import { createUrl, readText } from "./transport.js";
 /** A node checks a cursor within 2 s, and then sends a line at least once a second. */
 const READ_TIMEOUT_MS = 4000;
 
+/** Beyond this many characters, a page keeps only each row's last change of each type in a commit. */
+const MAX_VERBATIM_PAGE_LENGTH = 8 << 20;
+
 export interface ChangeFeedOptions {
   /** The adminToken of cluster.json. */
   readonly adminToken: string;
@@ -137,39 +140,50 @@ async function* readPages(
     if (response.statusCode !== 200) {
       throw parseError(response.statusCode, await readText(response));
     }
-    let changes: Change[] = [];
+    const changesByKey = new Map<number | string, Change>();
+    let pageLength = 0;
     let partialLine = "";
     let canEnd = false;
     for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
       timer.refresh();
       const texts = (partialLine + chunk).split("\n");
       partialLine = texts.pop() ?? "";
-      for (const line of texts.map((text) => parseJson(text) as Line)) {
+      for (const text of texts) {
+        const line = parseJson(text) as Line;
+        pageLength += text.length;
         if (line.type === "ERROR") {
           throw createError(line);
         } else if (line.type === "CURSOR") {
           clearTimeout(timer);
+          const changes = [...changesByKey.values()];
+          changesByKey.clear();
+          pageLength = 0;
           yield { changes, cursor: line.cursor };
           if (line.isLast === true) {
             return;
           }
           // A node of release 0.4.0 does not mark its last page.
           canEnd = line.isLast === undefined && selection.exitWhenIdle === true;
-          changes = [];
           timer = startTimer();
         } else {
-          changes.push(line);
+          const key = pageLength > MAX_VERBATIM_PAGE_LENGTH && line.type !== "RESET" ? formatKey(line) : pageLength;
+          changesByKey.delete(key);
+          changesByKey.set(key, line);
         }
       }
     }
     // A proxy can forward a connection that was cut as a complete response.
-    if (!canEnd || changes.length > 0 || partialLine !== "") {
+    if (!canEnd || changesByKey.size > 0 || partialLine !== "") {
       throw new Error("the stream has ended before its last page");
     }
   } finally {
     clearTimeout(timer);
     request.destroy();
   }
+}
+
+function formatKey({ type, table, commitId, key }: RowChange): string {
+  return JSON.stringify([type, table, commitId, ...Object.values(key)].map(String));
 }
 
 /** A proxy's error page is a reason to try another node. */

@@ -24,15 +24,17 @@ async function readScriptedFeed(bodies: string[], exitWhenIdle: boolean) {
     { timeoutMs: 60_000 },
   );
   const cursors = [];
+  const changes = [];
   try {
     for await (const page of client.openChangeFeed(["wallets"], { adminToken: "token", exitWhenIdle })) {
       cursors.push(page.cursor);
+      changes.push(...page.changes);
     }
   } finally {
     client.close();
     server.close();
   }
-  return { cursors, requestedCursors };
+  return { cursors, requestedCursors, changes };
 }
 
 function formatCursorLine(cursor: string, isLast?: boolean): string {
@@ -46,6 +48,7 @@ describe("a change feed behind a proxy", () => {
       assert.deepEqual(await readScriptedFeed(bodies, exitWhenIdle), {
         cursors: ["a", "b"],
         requestedCursors: [undefined, "a", "a"],
+        changes: [],
       });
     });
   }
@@ -54,6 +57,20 @@ describe("a change feed behind a proxy", () => {
     const bodies = [`${formatCursorLine("a")}{"type":`, formatCursorLine("b")];
     assert.deepEqual((await readScriptedFeed(bodies, true)).cursors, ["a", "b"]);
   });
+});
+
+test("a change feed omits overwritten values from a large commit", async () => {
+  const formatPut = (id: number, text: string, commitId = 7) =>
+    `${JSON.stringify({ type: "PUT", table: "wallets", key: { id }, row: { text }, commitId })}\n`;
+  const puts = [formatPut(1, "old"), formatPut(2, "other"), formatPut(1, "new"), formatPut(1, "next", 8)];
+  const body = formatPut(0, "x".repeat(8 << 20)) + puts.join("") + formatCursorLine("a", true);
+
+  const { changes } = await readScriptedFeed([body], true);
+
+  assert.deepEqual(
+    changes.slice(1).map((change) => (change.type === "PUT" ? change.row?.text : change.type)),
+    ["other", "new", "next"],
+  );
 });
 
 describe("the change feed", () => {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeed implements AutoCloseable {
     private final EncodedChangeFeed feed;
     private final Map<Integer, Table<?>> tablesById = new TreeMap<>();
-    private List<Change> pendingChanges = new ArrayList<>();
+    private final PageCollector collector = new PageCollector();
 
     /** What has interrupted a page that was already taken. A later page's cursor would skip that one. */
     private @Nullable Throwable pageFailure;
@@ -54,18 +54,18 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     private ChangePage decodePage(ChangeConsumer.EncodedPage page) {
+        List<Change> changes = new ArrayList<>();
         for (byte[] chunk : page.chunks()) {
             for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {
-                decodeChange(reader, pendingChanges);
+                decodeChange(reader, changes);
             }
         }
         hasEnded = page.isLast();
         if (page.isPartial()) {
+            collector.addPart(changes);
             return new ChangePage(List.of(), page.cursor());
         }
-        List<Change> changes = pendingChanges;
-        pendingChanges = new ArrayList<>();
-        return new ChangePage(changes, page.cursor());
+        return new ChangePage(collector.completePage(changes), page.cursor());
     }
 
     /** Returns whether the last page has met the condition of {@link ChangeFeedOptions#withExitWhenIdle}. */

@@ -20,7 +20,9 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
@@ -40,6 +42,9 @@ final class ChangeStream implements AutoCloseable {
 
     /** A node sends a page at least once a second. */
     private static final int TIMEOUT_MS = 4000;
+
+    /** Beyond this many characters, a page keeps only each row's last change of each type in a commit. */
+    private static final int MAX_VERBATIM_PAGE_LENGTH = 8 << 20;
 
     private static final Set<String> FINAL_ERRORS = Set.of("CURSOR_EXPIRED", "HISTORY_LOST", "PERMISSION_DENIED");
 
@@ -77,9 +82,11 @@ final class ChangeStream implements AutoCloseable {
     Page readPage(String resumeCursor) throws IOException {
         try {
             BufferedReader reader = lines == null ? openStream(resumeCursor) : lines;
-            List<JsonNode> changes = new ArrayList<>();
+            Map<Object, JsonNode> changesByKey = new LinkedHashMap<>();
+            long pageLength = 0;
             for (String text = reader.readLine(); text != null; text = reader.readLine()) {
                 JsonNode line = MAPPER.readTree(text);
+                pageLength += text.length();
                 switch (line.path("type").asText()) {
                     case "CURSOR" -> {
                         nodes.recordPage();
@@ -87,10 +94,19 @@ final class ChangeStream implements AutoCloseable {
                         if (resumeCursor.isEmpty()) {
                             close();
                         }
-                        return new Page(changes, line.required("cursor").asText());
+                        return new Page(
+                                List.copyOf(changesByKey.values()),
+                                line.required("cursor").asText());
                     }
                     case "ERROR" -> throw createError(line);
-                    default -> changes.add(line);
+                    default -> {
+                        Object key = pageLength > MAX_VERBATIM_PAGE_LENGTH && line.has("key")
+                                ? List.of(
+                                        line.path("type"), line.path("table"), line.path("key"), line.path("commitId"))
+                                : pageLength;
+                        changesByKey.remove(key);
+                        changesByKey.put(key, line);
+                    }
                 }
             }
             throw new EOFException(nodes.getUrl() + " has ended the stream");

@@ -95,6 +95,36 @@ final class HotshardSourceTaskTest {
     }
 
     @Test
+    void omitsOverwrittenValuesFromALargeCommit() throws Exception {
+        String put =
+                "{\"type\":\"PUT\",\"table\":\"holds\",\"key\":{\"id\":%d},\"row\":{\"text\":\"%s\"},\"timeMs\":5,\"commitId\":7}\n";
+        String stream = put.formatted(0, "x".repeat(8 << 20)) + put.formatted(1, "old") + put.formatted(2, "other")
+                + put.formatted(1, "new") + "{\"type\":\"CURSOR\",\"cursor\":\"second\"}\n";
+        HttpServer node = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/admin/changes", exchange -> {
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(stream.getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
+        node.start();
+        try {
+            HotshardSourceTask task =
+                    startTask("http://127.0.0.1:" + node.getAddress().getPort(), null);
+            List<SourceRecord> records = task.poll().stream()
+                    .filter(record -> record.topic().equals("shop.holds"))
+                    .toList();
+            task.stop();
+
+            assertEquals(
+                    List.of("{\"id\":0}", "{\"id\":2}", "{\"id\":1}"),
+                    records.stream().map(SourceRecord::key).toList());
+            assertTrue(records.getLast().value().toString().contains("new"));
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
     void deliversNoRowUntilTheFirstOffsetIsStored() throws Exception {
         storedOffset = null;
         HttpServer node =
