@@ -21,6 +21,7 @@ import io.hotshard.cluster.node.DroppedFrames;
 import io.hotshard.cluster.node.NodeRuntime;
 import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.cluster.node.SettingListener;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.server.ReleaseName;
 import io.hotshard.server.access.TokenAuthority;
 import io.hotshard.server.access.TokenList;
@@ -225,6 +226,10 @@ public final class Node implements AutoCloseable {
         return runtime.getCatalog();
     }
 
+    public HeapBudget getHeapBudget() {
+        return runtime.getMemoryBudget().getHeap();
+    }
+
     public InjectedFaults getInjectedFaults() {
         return platform.getFaults();
     }
@@ -382,7 +387,8 @@ public final class Node implements AutoCloseable {
                 platform.getConfig().settings(),
                 runtime.getCachedVersion(),
                 config.cluster().id(),
-                config.getSetting(Setting.ROW_MEMORY_BYTES));
+                config.getSetting(Setting.ROW_MEMORY_BYTES),
+                platform.isDiskStalled());
     }
 
     /** Only a leader has followers. */
