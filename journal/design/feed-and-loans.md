@@ -62,7 +62,8 @@ A running feed continues with the other shards. A new one has no cursor without 
 **Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. The last loan can end in the batch of the handoff, whose ID can exceed the destination's next one. That commit therefore takes the ID of the batch before. A replay position never covers a range that has left the shard since.
 
 **Memory.** While a borrower is down, a busy partition's withheld changes have no bound. Above a limit the consumer discards them. When the partition settles, it replays
-from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A page of the Java, TypeScript or Kafka client has the whole commit, but beyond some megabytes only each row's last change of each type.
+from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A page of the Java, TypeScript or Kafka client has the whole commit, but beyond some megabytes only each row's last change of each type. If the shard fails for 5 s within such a commit,
+the consumer restarts from its last cursor, so that the other shards continue. Lines that are already written cannot be withdrawn, so a JSON stream then ends with `UNAVAILABLE`.
 
 **Loans that always overlap.** A house wallet is lent again in the batch of its return, and would never settle. Without a clock, no cut through overlapping loans is known to respect
 acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends

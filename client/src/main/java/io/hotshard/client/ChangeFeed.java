@@ -54,6 +54,9 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     private ChangePage decodePage(ChangeConsumer.EncodedPage page) {
+        if (page.discardsParts()) {
+            collector.discardParts();
+        }
         List<Change> changes = new ArrayList<>();
         for (byte[] chunk : page.chunks()) {
             for (ChangeReader reader = new ChangeReader(chunk); reader.readNextChange(); ) {

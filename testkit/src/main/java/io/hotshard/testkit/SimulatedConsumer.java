@@ -133,6 +133,7 @@ final class SimulatedConsumer {
         ChangeConsumer.EncodedPage page = consumer.takePage();
         pollTimer.requestPoll();
         List<byte[]> chunks = page.chunks();
+        partialPage = page.discardsParts() ? null : partialPage;
         if (page.isPartial() || partialPage != null) {
             partialPage = Objects.requireNonNullElseGet(partialPage, ByteWriter::new);
             chunks.forEach(partialPage::writeBytes);
@@ -166,6 +167,11 @@ final class SimulatedConsumer {
     /** Returns how many stored pages have arrived in parts. */
     int getPartialPageCount() {
         return partialPageCount;
+    }
+
+    /** Returns whether the consumer has received changes of a page whose end is outstanding. */
+    boolean hasPartialPage() {
+        return partialPage != null && partialPage.getLength() > 0;
     }
 
     String describeWait() {

@@ -135,11 +135,7 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
     @ValueSource(booleans = {false, true})
     void deliversACommitThatExceedsTheBufferInParts(boolean restarts) {
         SimulatedConsumer consumer = startConsumer();
-        HeldFrames returns = incrementWithoutReturn();
-        for (int count = 0; count < 40; count++) {
-            scenario.sendPaddedCall(INCREMENT, OWNER, List.of(receipt), BUFFER_BYTES)
-                    .awaitResult();
-        }
+        HeldFrames returns = withholdOversizedCommit();
         readPages(consumer, restarts);
 
         returns.releaseFrames();
@@ -150,6 +146,30 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
 
         assertEquals(List.of("PUT 1, ".repeat(40) + "PUT 0"), listCommits(consumer, counter));
         assertEquals(1, consumer.getPartialPageCount());
+    }
+
+    @Test
+    void continuesWithOtherShardsIfTheOwnerFailsWithinACommit() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = withholdOversizedCommit();
+        readPages(consumer, false);
+        returns.releaseFrames();
+        scenario.waitUntil(() -> consumer.storePage() && consumer.hasPartialPage());
+        scenario.getHosts(OWNER).forEach(ReplicaHost::closeReplica);
+        CounterId otherCounter = scenario.getCounterId(THIRD, 0);
+        sendIncrement(THIRD, otherCounter).awaitResult();
+
+        for (int round = 0; round < 6; round++) {
+            readPages(consumer, false);
+        }
+        assertEquals(List.of("PUT 0"), listCommits(consumer, otherCounter));
+        assertEquals(List.of(), listCommits(consumer, counter));
+
+        restartOwnerReplicas();
+        scenario.waitUntil(
+                () -> consumer.storePage() && !listCommits(consumer, counter).isEmpty());
+        assertEquals(List.of("PUT 1, ".repeat(40) + "PUT 0"), listCommits(consumer, counter));
+        assertEquals(List.of("PUT 0"), listCommits(consumer, otherCounter));
     }
 
     @Test
@@ -241,6 +261,16 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
     private HeldFrames incrementWithoutReturn() {
         HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
         sendIncrement(HOME, counter).awaitResult();
+        return returns;
+    }
+
+    /** Does the same, and then writes receipt 40 times, which exceeds the consumer's limit on withheld changes. */
+    private HeldFrames withholdOversizedCommit() {
+        HeldFrames returns = incrementWithoutReturn();
+        for (int count = 0; count < 40; count++) {
+            scenario.sendPaddedCall(INCREMENT, OWNER, List.of(receipt), BUFFER_BYTES)
+                    .awaitResult();
+        }
         return returns;
     }
 

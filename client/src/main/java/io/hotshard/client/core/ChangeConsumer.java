@@ -43,8 +43,10 @@ public final class ChangeConsumer {
      *
      * @param isPartial whether chunks end within a commit that is too large to buffer. They then belong to the next page, and
      *     cursor is that of the previous one.
+     * @param discardsParts whether the reader must discard the partial pages before this one, whose changes arrive again
      */
-    public record EncodedPage(List<byte[]> chunks, String cursor, boolean isLast, boolean isPartial) {}
+    public record EncodedPage(
+            List<byte[]> chunks, String cursor, boolean isLast, boolean isPartial, boolean discardsParts) {}
 
     // Together these allow 2,000 requests a second.
     private static final long INTERVAL_NS_PER_SHARD = TimeUnit.SECONDS.toNanos(1) / 1_500;
@@ -92,6 +94,11 @@ public final class ChangeConsumer {
     /** Whether the next whole page has an oversized commit. Other shards then wait, or their own could postpone it forever. */
     private boolean hasOversizedPage;
 
+    /** Whether the reader has taken changes that follow startCursor. */
+    private boolean hasTakenParts;
+
+    private boolean discardsParts;
+
     private long nextLargeRequestNs = Long.MIN_VALUE;
     private @Nullable HotshardException failure;
 
@@ -124,12 +131,7 @@ public final class ChangeConsumer {
                 0,
                 cursor.replayStarts().isEmpty() ? subscription.tableIds() : cursor.loanTableIds(),
                 cursor.getSlice());
-        if (cursor.isOfAnotherCluster(this.clusterId)) {
-            failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
-        } else {
-            cursor.ranges().forEach(this::addCursor);
-            shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
-        }
+        loadCursor(cursor);
     }
 
     /** Charges large pages to lease, until {@link #releaseTakenPage}. It must precede the first poll. */
@@ -148,6 +150,7 @@ public final class ChangeConsumer {
             return Long.MAX_VALUE;
         }
         long nowNs = clock.getMonotonicNs();
+        restartIfCommitHasStalled(nowNs);
         pool.poll(nowNs);
         Directory directory = pool.getDirectory();
         long wakeTimeNs = Long.MAX_VALUE;
@@ -172,9 +175,9 @@ public final class ChangeConsumer {
                                 || shardsById.values().stream().allMatch(ShardFeed::hasAnswered)));
     }
 
-    /** Returns whether {@link #takePage} would return changes, return the last page, or throw. */
+    /** Returns whether {@link #takePage} would return or discard changes, return the last page, or throw. */
     public boolean hasPage() {
-        return !chunks.isEmpty() || failure != null || hasEnded();
+        return !chunks.isEmpty() || discardsParts || failure != null || hasEnded();
     }
 
     /** Returns the error that has ended the feed, or null. The buffered changes precede it. */
@@ -191,7 +194,9 @@ public final class ChangeConsumer {
         routeCursors(Objects.requireNonNull(pool.getDirectory()));
         startCursor = isPartial ? Objects.requireNonNull(startCursor) : formatCursor();
         hasOversizedPage = isPartial;
-        EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial);
+        EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial, discardsParts);
+        hasTakenParts = isPartial && (hasTakenParts || !chunks.isEmpty());
+        discardsParts = false;
         chunks = new ArrayList<>();
         bufferedBytes = 0;
         largePages.markPageTaken();
@@ -222,6 +227,38 @@ public final class ChangeConsumer {
         failure = new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the change feed is closed");
         chunks.clear();
         List.copyOf(pool.getNodes()).forEach(node -> node.closeConnection("the change feed is closed"));
+    }
+
+    private void loadCursor(FeedCursor cursor) {
+        if (cursor.isOfAnotherCluster(clusterId)) {
+            failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
+        } else {
+            cursor.ranges().forEach(this::addCursor);
+            shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
+        }
+    }
+
+    /** No cursor can follow a part of a commit, so a shard that fails within one would stop all others. */
+    private void restartIfCommitHasStalled(long nowNs) {
+        if (!hasOversizedPage
+                || shardsById.values().stream()
+                        .noneMatch(shard -> shard.assembler.hasOversizedCommit()
+                                && shard.getFailureStartNs() <= nowNs - MIN_STALL_NS)) {
+            return;
+        }
+        shardsById.keySet().forEach(shardId -> largePages.endRequest(shardId, nowNs));
+        shardsById.clear();
+        shardsWithLargeRequest.clear();
+        unroutedCursors.clear();
+        // A late reply could have the ID of a new request.
+        List.copyOf(pool.getNodes())
+                .forEach(node -> node.closeConnection("the change feed restarts from its last cursor"));
+        chunks.clear();
+        bufferedBytes = 0;
+        hasOversizedPage = false;
+        discardsParts |= hasTakenParts;
+        hasTakenParts = false;
+        loadCursor(FeedCursor.parseText(Objects.requireNonNull(startCursor)));
     }
 
     private String formatCursor() {

@@ -68,6 +68,12 @@ public final class JsonChangeFeed implements AutoCloseable {
         ChangeConsumer.EncodedPage page;
         do {
             page = feed.readPage(CURSOR_INTERVAL);
+            if (page.discardsParts()) {
+                throw new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "a shard has failed within a commit; discard the lines after the last cursor, and continue from it");
+            }
             for (byte[] chunk : page.chunks()) {
                 for (ChangeReader change = new ChangeReader(chunk); change.readNextChange(); ) {
                     if (change.getCatalogVersion() > version) {
