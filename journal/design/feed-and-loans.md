@@ -57,7 +57,8 @@ Every change that was acknowledged before the request has been released by L, wh
 After 400 ms the leader refuses, and names its borrowers. It keeps one wait for each connection, which the next request continues, and drops it after 30 s without one. A new term or a move restarts the wait.
 A running feed continues with the other shards. A new one has no cursor without all of them, so its start fails with that reason.
 
-**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key.
+**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key. The scan pauses at the limit on withheld bytes,
+which is doubled meanwhile, so that the rows are not discarded and read again.
 
 **Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. The last loan can end in the batch of the handoff, whose ID can exceed the destination's next one. That commit therefore takes the ID of the batch before. A replay position never covers a range that has left the shard since.
 

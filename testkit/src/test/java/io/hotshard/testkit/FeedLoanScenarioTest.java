@@ -149,6 +149,36 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
     }
 
     @Test
+    void pausesAWithheldSnapshotInsteadOfDiscardingIt() {
+        int rowCount = 100;
+        for (CounterId row : scenario.getCounterIds(OWNER, 2, rowCount)) {
+            scenario.sendPaddedCall(INCREMENT, OWNER, List.of(row), BUFFER_BYTES / 4)
+                    .awaitResult();
+        }
+        SimulatedConsumer consumer = startConsumer();
+        consumer.stopProcess();
+        consumer.setCursor(consumer.getCursor().restartSnapshot());
+        HeldFrames returns = incrementWithoutReturn();
+        sendIncrement(OWNER, receipt).awaitResult();
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        readPages(consumer, false);
+
+        returns.releaseFrames();
+        readPages(consumer, false);
+        readPages(consumer, false);
+
+        String firstCommit = listCommits(consumer, counter).getFirst();
+        assertTrue(firstCommit.matches("PUT 1, (SNAPSHOT \\d+, ){8,}PUT 0.*"), firstCommit);
+        assertEquals(0, consumer.getPartialPageCount());
+        assertEquals(
+                rowCount,
+                consumer.getChangesByHash().values().stream()
+                        .flatMap(List::stream)
+                        .filter(change -> change.key().firstKey() >= 2)
+                        .count());
+    }
+
+    @Test
     void continuesWithOtherShardsIfTheOwnerFailsWithinACommit() {
         SimulatedConsumer consumer = startConsumer();
         HeldFrames returns = withholdOversizedCommit();

@@ -58,7 +58,7 @@ public final class ChangeConsumer {
     /** How long the start waits for a shard to check its part of the cursor. */
     private static final long CHECK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** The limit on withheld changes, as a multiple of the buffer. */
+    /** The limit on withheld changes, as a multiple of the buffer. A withheld snapshot pauses there, and doubles the limit. */
     private static final int WITHHELD_BUFFER_COUNT = 4;
 
     /** Longer than an election, which needs no operator's attention. */
@@ -374,6 +374,8 @@ public final class ChangeConsumer {
                 loanSelection,
                 subscription.bufferBytes() / shareCount,
                 largePages.acceptsLargePage(shard.shardId),
+                shard.assembler.mustPauseSnapshot()
+                        || (shard.assembler.hasWithheldSnapshot() && exceedsWithheldLimit(1)),
                 nowNs);
         if (isLarge && shard.isAwaitingReply()) {
             nextLargeRequestNs = nowNs + LARGE_REQUEST_INTERVAL_NS;
@@ -441,11 +443,18 @@ public final class ChangeConsumer {
     private void limitWithheldBytes() {
         List<CommitAssembler> assemblers =
                 shardsById.values().stream().map(shard -> shard.assembler).toList();
-        while (assemblers.stream().mapToLong(CommitAssembler::getWithheldBytes).sum()
-                > (long) WITHHELD_BUFFER_COUNT * subscription.bufferBytes()) {
+        int limitFactor = assemblers.stream().anyMatch(CommitAssembler::hasWithheldSnapshot) ? 2 : 1;
+        while (exceedsWithheldLimit(limitFactor)) {
             Collections.max(assemblers, Comparator.comparingLong(CommitAssembler::getWithheldBytes))
                     .discardChanges();
         }
+    }
+
+    private boolean exceedsWithheldLimit(int limitFactor) {
+        return shardsById.values().stream()
+                        .mapToLong(shard -> shard.assembler.getWithheldBytes())
+                        .sum()
+                > (long) limitFactor * WITHHELD_BUFFER_COUNT * subscription.bufferBytes();
     }
 
     /** A page has at least one batch, whatever its share. So the small requests of many shards have no bound of their own. */

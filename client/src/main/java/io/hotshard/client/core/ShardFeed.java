@@ -219,6 +219,7 @@ final class ShardFeed {
             ChangeMessage.Locate selection,
             int maxBytes,
             boolean acceptsLargePage,
+            boolean pausesSnapshot,
             long nowNs) {
         List<Integer> nodeIds = getReplicaNodeIds();
         NodeConnection node = nodeIds.isEmpty() ? null : pool.getNode(rotation.getNodeId(nodeIds));
@@ -241,7 +242,7 @@ final class ShardFeed {
             requestNode = node;
             requestId++;
             node.sendRequest(
-                    createRequest(subscription, selection, maxBytes, acceptsLargePage)
+                    createRequest(subscription, selection, maxBytes, acceptsLargePage, pausesSnapshot)
                             .encodeFrame(shardId),
                     nowNs);
         }
@@ -249,7 +250,11 @@ final class ShardFeed {
     }
 
     private ChangeMessage createRequest(
-            Subscription subscription, ChangeMessage.Locate selection, int maxBytes, boolean acceptsLargePage) {
+            Subscription subscription,
+            ChangeMessage.Locate selection,
+            int maxBytes,
+            boolean acceptsLargePage,
+            boolean pausesSnapshot) {
         if (hasUnlocatedCursor()
                 || (subscription.exitWhenIdle() && hasAnswered && presentIndex == RangeCursor.NO_INDEX)) {
             return new ChangeMessage.Locate(requestId, selection.loanTableIds(), selection.slice());
@@ -267,7 +272,7 @@ final class ShardFeed {
                 hasAnswered ? maxBytes : 1,
                 hasAnswered ? MAX_WAIT_MS : 0,
                 rotation.getMaxCost(),
-                new ChangeMessage.LoanOptions(selection.loanTableIds(), replayEnds, assembler.mustPauseSnapshot()),
+                new ChangeMessage.LoanOptions(selection.loanTableIds(), replayEnds, pausesSnapshot),
                 acceptsLargePage);
     }
 
