@@ -117,8 +117,17 @@ public final class Executor {
                 deletions,
                 parkedCalls,
                 parker);
-        this.admission =
-                new CallAdmission(catalog, directory, ownership, homes, requests, decoder, parkedCalls, clientCalls);
+        this.admission = new CallAdmission(
+                catalog,
+                directory,
+                ownership,
+                homes,
+                requests,
+                decoder,
+                parkedCalls,
+                parker,
+                clientCalls,
+                context.clock());
         this.intake = new CallIntake(context, decoder, requests, prefetcher, admission, transaction, statistics);
         this.dueCalls = new DueCallExecutor(
                 idDependentKeys,
