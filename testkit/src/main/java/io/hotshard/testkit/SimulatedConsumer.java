@@ -64,6 +64,7 @@ final class SimulatedConsumer {
     private @Nullable String cursor;
     private UUID clusterId = new UUID(1, 1);
     private boolean hasEnded;
+    private long pauseEndNs = Long.MIN_VALUE;
     private @Nullable ByteWriter partialPage;
     private int partialPageCount;
     private Consumer<byte[]> chunkListener = _ -> {};
@@ -73,8 +74,7 @@ final class SimulatedConsumer {
         this.random = random;
         this.slice = slice;
         this.snapshot = snapshot;
-        this.pollTimer = new PollTimer(
-                cluster.getEvents(), random, Runnable::run, () -> consumer == null ? Long.MAX_VALUE : consumer.poll());
+        this.pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, this::pollConsumer);
     }
 
     void setClusterId(UUID newClusterId) {
@@ -116,6 +116,11 @@ final class SimulatedConsumer {
         hasEnded = false;
         partialPage = null;
         pollTimer.requestPoll();
+    }
+
+    /** Lets the consumer send nothing for durationMs. */
+    void pauseProcess(long durationMs) {
+        pauseEndNs = cluster.getEvents().getMonotonicNs() + durationMs * EventQueue.MS;
     }
 
     void stopProcess() {
@@ -240,6 +245,13 @@ final class SimulatedConsumer {
             });
             return rows;
         }
+    }
+
+    private long pollConsumer() {
+        if (consumer == null) {
+            return Long.MAX_VALUE;
+        }
+        return cluster.getEvents().getMonotonicNs() < pauseEndNs ? pauseEndNs : consumer.poll();
     }
 
     private void recordFrame(byte[] frame) {

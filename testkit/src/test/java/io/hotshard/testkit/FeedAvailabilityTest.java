@@ -97,6 +97,31 @@ final class FeedAvailabilityTest {
 
     @Test
     void reportsTheLossOfAShardThatNoNodeKnows() {
+        SimulatedConsumer consumer = storeCursorOfLostShard();
+
+        assertEquals(
+                ErrorCode.HISTORY_LOST,
+                assertThrows(HotshardException.class, () -> readUntilIdle(consumer))
+                        .getErrorCode());
+    }
+
+    @Test
+    void takesNoPauseOfTheConsumerAsProofOfALoss() {
+        SimulatedConsumer consumer = storeCursorOfLostShard();
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        test.cluster.runFor(10_000);
+
+        consumer.pauseProcess(60_000);
+        test.cluster.runFor(65_000);
+        assertTrue(consumer.storePage());
+
+        test.cluster.runFor(30_000);
+        assertEquals(
+                ErrorCode.HISTORY_LOST,
+                assertThrows(HotshardException.class, consumer::storePage).getErrorCode());
+    }
+
+    private SimulatedConsumer storeCursorOfLostShard() {
         List<DiskImage> copies = test.copyDisks();
         isolatePartition();
         SimulatedConsumer consumer = new SimulatedConsumer(
@@ -104,11 +129,7 @@ final class FeedAvailabilityTest {
         readUntilIdle(consumer);
         nodes.forEach(node -> node.crashProcess(true));
         nodes.forEach(node -> test.restoreNode(node.getNodeId(), copies.get(node.getNodeId())));
-
-        assertEquals(
-                ErrorCode.HISTORY_LOST,
-                assertThrows(HotshardException.class, () -> readUntilIdle(consumer))
-                        .getErrorCode());
+        return consumer;
     }
 
     private void assertWaits(SimulatedConsumer consumer, String expectedReason) {

@@ -9,29 +9,35 @@ import java.util.concurrent.TimeUnit;
  */
 final class DirectoryCheck {
     private static final long REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long CONFIRMATION_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Elapsed time proves nothing if this process was paused, so only the rounds that every node has answered count. */
+    private static final int CONFIRMATION_ROUND_COUNT = 30;
 
     private final ConnectionPool pool;
-    private long nextRequestNs = Long.MIN_VALUE;
-    private long lastDisconnectNs;
+    private long roundStartNs;
+    private int answeredRoundCount;
 
     DirectoryCheck(ConnectionPool pool, long nowNs) {
         this.pool = pool;
-        this.lastDisconnectNs = nowNs;
+        this.roundStartNs = nowNs;
     }
 
     /** Asks all nodes for the directory, and returns whether the pool's is confirmed. A node that does not answer is disconnected. */
     boolean confirmDirectory(long nowNs) {
-        if (nowNs < nextRequestNs) {
+        if (nowNs < roundStartNs + REQUEST_INTERVAL_NS) {
             return false;
         }
-        nextRequestNs = nowNs + REQUEST_INTERVAL_NS;
+        boolean isConnected = true;
+        boolean isAnswered = true;
         for (int nodeId : Objects.requireNonNull(pool.getDirectory()).getServingNodeIds()) {
             NodeConnection node = pool.getNode(nodeId);
-            lastDisconnectNs = node.isReady() ? lastDisconnectNs : nowNs;
+            isConnected &= node.isReady();
+            isAnswered &= node.hasReceivedDirectorySince(roundStartNs);
             node.ensureOpen(nowNs);
             node.requestDirectory(nowNs);
         }
-        return nowNs - lastDisconnectNs >= CONFIRMATION_DELAY_NS;
+        roundStartNs = nowNs;
+        answeredRoundCount = isConnected ? answeredRoundCount + (isAnswered ? 1 : 0) : 0;
+        return answeredRoundCount >= CONFIRMATION_ROUND_COUNT;
     }
 }

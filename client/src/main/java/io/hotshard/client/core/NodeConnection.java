@@ -41,6 +41,7 @@ final class NodeConnection implements ReplicaNode {
     private boolean ready;
     private boolean failedToConnect;
     private boolean directoryRequested;
+    private long lastDirectoryNs = Long.MIN_VALUE;
     private int failureCount;
     private @Nullable String lastFailure;
     private long reconnectTimeNs;
@@ -159,6 +160,10 @@ final class NodeConnection implements ReplicaNode {
         }
     }
 
+    boolean hasReceivedDirectorySince(long timeNs) {
+        return lastDirectoryNs >= timeNs;
+    }
+
     /** Closes the connection if a response is overdue. Returns when to check again. */
     long checkResponseDeadline(long nowNs) {
         if (responseDeadline.hasExpired(nowNs)) {
@@ -214,6 +219,7 @@ final class NodeConnection implements ReplicaNode {
             Directory directory = Directory.decodeFrame(frame);
             ready = true;
             directoryRequested = false;
+            lastDirectoryNs = pool.getMonotonicNs();
             lastFailure = null;
             pool.handleDirectory(directory);
         } else if (type == FrameType.CONNECTION_ERROR) {
