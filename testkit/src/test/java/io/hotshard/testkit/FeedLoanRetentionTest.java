@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed while a loan outlasts the retention of the entry that granted it. */
 final class FeedLoanRetentionTest {
@@ -39,11 +40,7 @@ final class FeedLoanRetentionTest {
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
         readPages(stoppedConsumer, 100);
         stoppedConsumer.stopProcess();
-        for (int count = 0; count < 300; count++) {
-            scenario.sendPaddedCall(INCREMENT, OWNER, List.of(neighbor), 1024).awaitResult();
-            readPages(consumer, 10);
-        }
-        readPages(consumer, 3 * RETENTION_MS);
+        readUntilLogExpires(consumer);
         stoppedConsumer.restartProcess(false, false, BUFFER_BYTES);
         assertEquals(
                 ErrorCode.CURSOR_EXPIRED,
@@ -62,6 +59,31 @@ final class FeedLoanRetentionTest {
         List<Long> commitIds = listCommitIds(consumer, counter);
         assertEquals(List.of(commitIds.getFirst(), commitIds.getFirst()), commitIds);
         assertEquals(300, listCommitIds(consumer, neighbor).size());
+    }
+
+    @Test
+    @ExpectedToFail(value = "Withheld changes expire with the owner's log", withExceptions = HotshardException.class)
+    void continuesACurrentCursorWithWithheldChanges() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = scenario.network.holdMessages(LoanMessage.Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, 1)).awaitResult();
+        readUntilLogExpires(consumer);
+
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        returns.releaseFrames();
+        readPages(consumer, 5_000);
+
+        assertEquals(2, listCommitIds(consumer, counter).size());
+    }
+
+    /** Writes neighbor 300 times, which causes checkpoints, and outlasts the retention of the files before them. */
+    private void readUntilLogExpires(SimulatedConsumer consumer) {
+        for (int count = 0; count < 300; count++) {
+            scenario.sendPaddedCall(INCREMENT, OWNER, List.of(neighbor), 1024).awaitResult();
+            readPages(consumer, 10);
+        }
+        readPages(consumer, 3 * RETENTION_MS);
     }
 
     private SimulatedConsumer startConsumer() {
