@@ -57,18 +57,20 @@ Every change that was acknowledged before the request has been released by L, wh
 After 400 ms the leader refuses, and names its borrowers. It keeps one wait for each connection, which the next request continues, and drops it after 30 s without one. A new term or a move restarts the wait.
 A running feed continues with the other shards. A new one has no cursor without all of them, so its start fails with that reason.
 
-**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key.
+**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key. The scan pauses at the limit on withheld bytes,
+which is doubled meanwhile, so that the rows are not discarded and read again.
 
 **Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. The last loan can end in the batch of the handoff, whose ID can exceed the destination's next one. That commit therefore takes the ID of the batch before. A replay position never covers a range that has left the shard since.
 
 **Memory.** While a borrower is down, a busy partition's withheld changes have no bound. Above a limit the consumer discards them. When the partition settles, it replays
-from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A Java page has all of it.
+from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A page of the Java, TypeScript or Kafka client has the whole commit, but beyond some megabytes only each row's last change of each type. If the shard fails for 5 s within such a commit,
+the consumer restarts from its last cursor, so that the other shards continue. Lines that are already written cannot be withdrawn, so a JSON stream then ends with `UNAVAILABLE`.
 
 **Loans that always overlap.** A house wallet is lent again in the batch of its return, and would never settle. Without a clock, no cut through overlapping loans is known to respect
 acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends
 its rows only to older calls, as it does for a parked scan, until a batch has ended without a loan. That takes about one loan's duration, and slow loans get a gap only after ten of them.
 It also reports contention, so that a younger call yields the rows that it holds while it waits for another. It gives up after 100 ms or two loans' duration, a timeout that doubles up to 3.2 s, and
-does not try again while an overdue loan is open. A gap uses only the messages of a scan, so it needs no cluster version. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
+does not try again while an overdue loan is open. After 1 s, the tables without such a loan get samples and gaps of their own, as the tables of a `Locate` do at once. A gap uses only the messages of a scan, so it needs no cluster version. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
 
 **Idle owners.** Every end of a loan changes its record, also if no row has changed or a recovered borrower answers a recall, and that effect closes a batch by itself. A loan that begins and ends within one
 batch withholds nothing. Withheld changes are never merged, so a row that was inserted and deleted meanwhile keeps both changes.

@@ -64,6 +64,7 @@ final class SimulatedConsumer {
     private @Nullable String cursor;
     private UUID clusterId = new UUID(1, 1);
     private boolean hasEnded;
+    private long pauseEndNs = Long.MIN_VALUE;
     private @Nullable ByteWriter partialPage;
     private int partialPageCount;
     private Consumer<byte[]> chunkListener = _ -> {};
@@ -73,8 +74,7 @@ final class SimulatedConsumer {
         this.random = random;
         this.slice = slice;
         this.snapshot = snapshot;
-        this.pollTimer = new PollTimer(
-                cluster.getEvents(), random, Runnable::run, () -> consumer == null ? Long.MAX_VALUE : consumer.poll());
+        this.pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, this::pollConsumer);
     }
 
     void setClusterId(UUID newClusterId) {
@@ -118,6 +118,11 @@ final class SimulatedConsumer {
         pollTimer.requestPoll();
     }
 
+    /** Lets the consumer send nothing for durationMs. */
+    void pauseProcess(long durationMs) {
+        pauseEndNs = cluster.getEvents().getMonotonicNs() + durationMs * EventQueue.MS;
+    }
+
     void stopProcess() {
         if (consumer != null) {
             consumer.close();
@@ -133,6 +138,7 @@ final class SimulatedConsumer {
         ChangeConsumer.EncodedPage page = consumer.takePage();
         pollTimer.requestPoll();
         List<byte[]> chunks = page.chunks();
+        partialPage = page.discardsParts() ? null : partialPage;
         if (page.isPartial() || partialPage != null) {
             partialPage = Objects.requireNonNullElseGet(partialPage, ByteWriter::new);
             chunks.forEach(partialPage::writeBytes);
@@ -166,6 +172,11 @@ final class SimulatedConsumer {
     /** Returns how many stored pages have arrived in parts. */
     int getPartialPageCount() {
         return partialPageCount;
+    }
+
+    /** Returns whether the consumer has received changes of a page whose end is outstanding. */
+    boolean hasPartialPage() {
+        return partialPage != null && partialPage.getLength() > 0;
     }
 
     String describeWait() {
@@ -234,6 +245,13 @@ final class SimulatedConsumer {
             });
             return rows;
         }
+    }
+
+    private long pollConsumer() {
+        if (consumer == null) {
+            return Long.MAX_VALUE;
+        }
+        return cluster.getEvents().getMonotonicNs() < pauseEndNs ? pauseEndNs : consumer.poll();
     }
 
     private void recordFrame(byte[] frame) {
