@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.MethodWrapper.wrapMethod;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -11,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus;
 import io.hotshard.cluster.archive.ArchiveStatus.Interval;
@@ -27,16 +29,14 @@ import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.Counter;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,11 +53,6 @@ final class ArchiveFaultTest {
     @FunctionalInterface
     private interface LogFault {
         BackupMessage replaceReply(int nodeId, ReadArchive request, BackupMessage reply) throws IOException;
-    }
-
-    @FunctionalInterface
-    private interface MethodWrapper {
-        Object wrapCall(Object[] arguments, Callable<Object> call) throws Exception;
     }
 
     @AutoClose
@@ -151,6 +146,35 @@ final class ArchiveFaultTest {
         assertTrue(isListed(timesMs.getLast()) && isListed(reportedTimeMs));
         assertEquals(timesMs.size(), readCount(null));
         assertArrayEquals(JAR, archive.takeCut(null, 0).backup().readAttachment("jar"));
+    }
+
+    @Test
+    void findsTheMissingLastObjectOfABaseWithoutReadingTheBase() throws IOException {
+        for (int key = 0; key < 20; key++) {
+            scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, key)).awaitResult();
+        }
+        restartWorker();
+        archiveIncrements(3);
+        String lastName = objects.keySet().stream()
+                .filter(name -> name.contains("/bases/"))
+                .max(Comparator.comparingInt(name -> Integer.parseInt(name.substring(name.lastIndexOf('-') + 1))))
+                .orElseThrow();
+        assertFalse(lastName.endsWith("-0"), lastName);
+        ObjectStore store = wrapMethod(
+                ObjectStore.class,
+                archive.store,
+                "listNames",
+                (arguments, _) -> archive.store.listNames((String) arguments[0]).stream()
+                        .filter(name -> !lastName.equals(arguments[0] + "/" + name))
+                        .toList());
+
+        // The object stays readable, so only the listing can show its absence, as in a base beyond the limit on reads.
+        ArchiveStatus status = Archive.openArchive(store)
+                .verifyObjects(false, SimulatedArchive.READER)
+                .readStatus(() -> 0);
+
+        assertEquals(List.of(lastName), status.damagedObjects());
+        assertEquals(List.of(), status.restorableIntervals());
     }
 
     @Test
@@ -305,18 +329,6 @@ final class ArchiveFaultTest {
             runWorkerSteps();
             runWorkerSteps();
         }
-    }
-
-    private static <T> T wrapMethod(Class<T> type, T target, String methodName, MethodWrapper wrapper) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    Callable<Object> call = () -> method.invoke(target, arguments);
-                    try {
-                        return method.getName().equals(methodName) ? wrapper.wrapCall(arguments, call) : call.call();
-                    } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                    }
-                }));
     }
 
     private void incrementCounters() {
