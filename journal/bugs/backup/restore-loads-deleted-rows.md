@@ -5,6 +5,7 @@
 **Cause.** The restore sent the scan and then every change. Only the export merged them.
 
 **Fix.** Both use `ChangeMerge`, which passes on each final row once. It indexes the changed keys, and reads the changes again for large values and results.
+A restore also sends [some scanned values](restore-splits-full-pages.md).
 
 Shards skip repeated chunks by their number, and merged chunks differ from those of 0.4.0. So the shards log a merged restore under the complement of the backup's ID (`RestoreId`).
 A restore that 0.4.0 has begun continues unmerged, and 0.4.0 refuses to continue a merged one.

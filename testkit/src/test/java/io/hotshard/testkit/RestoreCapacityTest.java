@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A backup's rows are near the memory limits. */
 final class RestoreCapacityTest {
@@ -109,6 +111,48 @@ final class RestoreCapacityTest {
         assertEquals(expectedRows, Set.of(backup.exportTable(COUNTERS).toArray()));
     }
 
+    /** Rows with small and large values alternate, and the large ones change after the scan. */
+    @ParameterizedTest(name = "finalLength={0}")
+    @ValueSource(ints = {120, 200, 300})
+    void needsNoMoreMemoryForLargeValuesThatChangeAfterTheScan(int finalLength) throws IOException {
+        assertChangesNeedNoMemory(200, finalLength);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the final values are inserted into full pages",
+            withExceptions = AssertionFailedError.class)
+    void needsNoMoreMemoryForLargeValuesThatShrinkMuchAfterTheScan() throws IOException {
+        assertChangesNeedNoMemory(400, 120);
+    }
+
+    private void assertChangesNeedNoMemory(int scannedLength, int finalLength) throws IOException {
+        writeAlternateRows(1, 92);
+        writeAlternateRows(0, scannedLength);
+        source.checkConvergence();
+        SimulatedBackup changedBackup = new ScriptedCommand(source.cluster, (_, shardId, request) -> {
+                    if (request instanceof GetBarrier && shardId == HOME) {
+                        writeAlternateRows(0, finalLength);
+                    }
+                })
+                .takeBackup();
+        source.checkConvergence();
+        restoreBackup();
+
+        try (Scenario changedTarget = Scenario.startWithRowMemory(ROW_MEMORY_BYTES)) {
+            new ScriptedCommand(changedTarget.cluster, Interceptor.NONE).restoreBackup(changedBackup);
+
+            assertEquals(
+                    target.getLeader(HOME).findStatus().rowMemoryBytes(),
+                    changedTarget.getLeader(HOME).findStatus().rowMemoryBytes());
+            Set<Counter> expectedRows = Set.copyOf(source.cluster.getRequests().exportTable(COUNTERS));
+            assertEquals(
+                    expectedRows, Set.copyOf(changedTarget.cluster.getRequests().exportTable(COUNTERS)));
+            assertEquals(
+                    expectedRows, Set.of(changedBackup.exportTable(COUNTERS).toArray()));
+        }
+    }
+
     @Test
     void failsAtOnceIfNodesLackMemory() {
         fillPartition(partitionIds[0], ROWS_PER_PARTITION);
@@ -134,6 +178,14 @@ final class RestoreCapacityTest {
 
     private static List<ShardRange> listOwnedRanges(Scenario scenario, int shardId) {
         return scenario.getLeader(shardId).findStatus().ranges().owned();
+    }
+
+    private void writeAlternateRows(int firstKey, int paddingLength) {
+        for (int key = firstKey; key < 2048; key += 2) {
+            Command command = new Command(
+                    partitionIds[0], List.of(new CounterId(partitionIds[0], key)), "x".repeat(paddingLength));
+            source.cluster.getRequests().executeRequest(INCREMENT, command);
+        }
     }
 
     private void fillPartition(long partitionId, int rowCount) {

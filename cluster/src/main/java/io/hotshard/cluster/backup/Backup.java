@@ -92,19 +92,24 @@ public final class Backup {
                                 firstKey,
                                 secondKey,
                                 reader.wrap(value, offset, length)));
-        readMergedShard(shard, tableId -> tableId == table.getId(), decoder, _ -> {});
+        readMergedShard(shard, tableId -> tableId == table.getId(), false, decoder, _ -> {});
     }
 
     /**
      * Passes output the state that shard owns at the cut, in the same order each time.
      *
      * @param tableFilter gets {@link EffectRouter#RESULT} for a request result
+     * @param reservesPositions whether output can get the scanned value of a large row before its final one
      * @param afterEffects runs after at most a batch of effects, with the number of bytes by which the reading has advanced
      */
     void readMergedShard(
-            ShardFiles shard, IntPredicate tableFilter, EffectSink output, TaskRunner.Task<Integer> afterEffects)
+            ShardFiles shard,
+            IntPredicate tableFilter,
+            boolean reservesPositions,
+            EffectSink output,
+            TaskRunner.Task<Integer> afterEffects)
             throws IOException {
-        try (ChangeMerge merge = new ChangeMerge(output)) {
+        try (ChangeMerge merge = new ChangeMerge(output, reservesPositions)) {
             EffectRouter filter = (hash, tableId) -> tableFilter.test(tableId) && isOwner(shard, hash) ? merge : null;
             TaskRunner.Task<byte[]> firstReader = batch -> {
                 BatchFormat.applyBatch(batch, filter);

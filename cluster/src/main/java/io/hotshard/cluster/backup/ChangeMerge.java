@@ -10,11 +10,12 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /**
- * Merges one shard's scan with the changes that follow it, so that output gets each final row once, and no deleted or
- * replaced value. It receives the changes, then the scan, and then the changes again.
+ * Merges one shard's scan with the changes that follow it, so that output gets each final row once, and no deleted
+ * one. It receives the changes, then the scan, and then the changes again.
  *
  * <p>It keeps the changed keys in memory, and their values only if they are small. Those take the position of the scanned
- * row, because a row store fills its pages best in key order.
+ * row, because a row store fills its pages best in key order. For the same reason, a restore also gets the scanned value of a
+ * row whose final value is large, which then replaces it in place.
  */
 final class ChangeMerge implements EffectSink, AutoCloseable {
     private enum Pass {
@@ -29,20 +30,26 @@ final class ChangeMerge implements EffectSink, AutoCloseable {
     /** The final value follows. */
     private static final byte SMALL_VALUE = 1;
 
-    /** The ordinal of the put with the final value follows. */
+    /** The ordinal of the put with the final value follows, and then its length. */
     private static final byte LARGE_VALUE = 2;
 
     private static final byte[] OMITTED_ENTRY = {OMITTED};
 
+    /** A scanned value that exceeds the final one by more is omitted, since the new cluster may lack memory for it. */
+    private static final int MAX_EXCESS_BYTES = 128;
+
     private final EffectSink output;
+    private final boolean reservesPositions;
     private final RowStore index = new OffHeapRowStore();
     private final ByteWriter entry = new ByteWriter();
     private Pass pass = Pass.INDEXING;
     private long putCount;
     private boolean needsReplay;
 
-    ChangeMerge(EffectSink output) {
+    /** Only if reservesPositions can output get a row's scanned value before its final one. */
+    ChangeMerge(EffectSink output, boolean reservesPositions) {
         this.output = output;
+        this.reservesPositions = reservesPositions;
     }
 
     void beginScan() {
@@ -88,13 +95,14 @@ final class ChangeMerge implements EffectSink, AutoCloseable {
                 } else {
                     entry.writeByte(LARGE_VALUE);
                     entry.writeLong(putCount++);
+                    entry.writeLong(length);
                     needsReplay = true;
                 }
                 index.put(partitionHash, tableId, firstKey, secondKey, entry.getArray(), 0, entry.getLength(), null);
             }
             case SCANNING -> {
                 int entryLength = index.get(partitionHash, tableId, firstKey, secondKey, entry);
-                if (entryLength == RowStore.ABSENT) {
+                if (entryLength == RowStore.ABSENT || needsScannedValue(length)) {
                     output.putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
                 } else if (entry.getArray()[0] == SMALL_VALUE) {
                     output.putRow(partitionHash, tableId, firstKey, secondKey, entry.getArray(), 1, entryLength - 1);
@@ -134,6 +142,14 @@ final class ChangeMerge implements EffectSink, AutoCloseable {
     @Override
     public void close() {
         index.close();
+    }
+
+    /** entry must have the index entry of the scanned row. */
+    private boolean needsScannedValue(int scannedLength) {
+        return reservesPositions
+                && entry.getArray()[0] == LARGE_VALUE
+                && scannedLength
+                        <= new ByteReader(entry.getArray(), 1 + Long.BYTES, Long.BYTES).readLong() + MAX_EXCESS_BYTES;
     }
 
     private void omitRow(long partitionHash, int tableId, long firstKey, long secondKey) {

@@ -65,7 +65,7 @@ final class RangeSizes {
 
     private void measureShard(Backup backup, ShardFiles shard, LongConsumer counter) throws IOException {
         try (Meter meter = new Meter()) {
-            backup.readMergedShard(shard, tableId -> tableId != EffectRouter.RESULT, meter, counter::accept);
+            backup.readMergedShard(shard, tableId -> tableId != EffectRouter.RESULT, false, meter, counter::accept);
         }
     }
 }

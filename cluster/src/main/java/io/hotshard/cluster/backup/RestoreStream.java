@@ -74,7 +74,7 @@ final class RestoreStream {
             }
         };
         if (restoreId.mergesChanges()) {
-            backup.readMergedShard(source, _ -> true, chunks, sender);
+            backup.readMergedShard(source, _ -> true, true, chunks, sender);
         } else {
             EffectRouter router = (partitionHash, _) -> backup.isOwner(source, partitionHash) ? chunks : null;
             TaskRunner.Task<byte[]> loader = batch -> {
