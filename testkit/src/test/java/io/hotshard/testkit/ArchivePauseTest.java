@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cut has the functions that were paused at its time. */
 final class ArchivePauseTest {
@@ -25,7 +27,7 @@ final class ArchivePauseTest {
     @AutoClose
     private final ControlledCluster test = new ControlledCluster(3, 0);
 
-    private final SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
+    private SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
 
     @Test
     void recordsPauseThatBeginsWhileNoWorkerRuns() throws IOException {
@@ -75,6 +77,35 @@ final class ArchivePauseTest {
         }
     }
 
+    @ParameterizedTest(name = "hasRunBefore={0}")
+    @ValueSource(booleans = {true, false})
+    void workerWithoutShardsKeepsPauseOutOfEarlierCuts(boolean hasRunBefore) throws IOException {
+        int sliceCount = test.getState().getDirectory().getShardCount() + 1;
+        archive = new SimulatedArchive(test.cluster, sliceCount, new SplittableRandom(1));
+        long timeBeforeMs = 0;
+        for (int index = 0; index < (hasRunBefore ? sliceCount : sliceCount - 1); index++) {
+            try (ArchiveWorker worker = startWorker(new Slice(index, sliceCount))) {
+                timeBeforeMs = archiveForSeconds(worker) + 6_000;
+            }
+        }
+        archiveSlices(sliceCount - 1, sliceCount);
+        long pausedTimeMs = storePausedNames(PAUSED_NAMES);
+
+        archiveSlices(sliceCount, sliceCount);
+
+        assertEquals(Set.of(), readPausedNames(timeBeforeMs));
+        assertEquals(PAUSED_NAMES, readPausedNames(pausedTimeMs));
+    }
+
+    /** Starts the workers of the slices below endIndex, one at a time and in descending order. */
+    private void archiveSlices(int endIndex, int sliceCount) throws IOException {
+        for (int index = endIndex - 1; index >= 0; index--) {
+            try (ArchiveWorker worker = startWorker(new Slice(index, sliceCount))) {
+                archiveForSeconds(worker);
+            }
+        }
+    }
+
     /** Returns a time just after the change. */
     private long storePausedNames(Set<String> names) {
         SettingRecord setting = test.getState().findSetting(PausedFunctions.SETTING_NAME);
@@ -105,9 +136,13 @@ final class ArchivePauseTest {
     }
 
     private ArchiveWorker startWorker() throws IOException {
+        return startWorker(Slice.ALL);
+    }
+
+    private ArchiveWorker startWorker(Slice slice) throws IOException {
         return archive.startWorker(
                 new ScriptedCommand(test.cluster, ScriptedCommand.Interceptor.NONE),
-                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
+                ArchiveOptions.createDefault(slice, Long.MAX_VALUE),
                 () -> new ApplicationSource.ApplicationFiles(Long.MAX_VALUE, Map.of()));
     }
 }

@@ -28,7 +28,21 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
     private static final Pattern NUMBER = Pattern.compile("[0-9]{12}");
 
     /** A slice's last object, with the checkpoint and the catalog that apply to it. */
-    record Head(ArchiveStream stream, LogObject last, LogObject checkpoint, StreamCatalog catalog) {}
+    record Head(ArchiveStream stream, LogObject last, LogObject checkpoint, StreamCatalog catalog) {
+        /** Returns the time that all open chains with a barrier have reached, else the last end of a chain, else 0. */
+        long computeArchivedTimeMs() {
+            long lastEndMs = catalog.chains().stream()
+                    .mapToLong(chain -> chain.end() == null ? 0 : chain.end().throughMs())
+                    .reduce(0, Math::max);
+            return catalog.chains().stream()
+                    .filter(chain -> chain.end() == null)
+                    .flatMap(chain -> Stream.ofNullable(last.findPart(chain.shardId(), chain.chainId())))
+                    .mapToLong(LogObject.ShardPart::throughMs)
+                    .filter(throughMs -> throughMs > 0)
+                    .min()
+                    .orElse(lastEndMs);
+        }
+    }
 
     String getLogName(long sequence) {
         return getLogDirectory() + "/" + formatNumber(sequence / GROUP_SIZE) + "/" + formatNumber(sequence);

@@ -124,7 +124,7 @@ public final class ArchiveWorker implements AutoCloseable {
             resumeChains(head);
         }
         archivedTimeMs = tailsByShardId.isEmpty() ? 0 : computeArchivedTimeMs();
-        pauses = new PauseHistory(storedCatalog.pauses(), archivedTimeMs);
+        pauses = new PauseHistory(storedCatalog.pauses(), findPausesKnownTimeMs(head));
         recordPauses(archivedTimeMs);
         stored = new StoredLog(sequence - 1, checkpointSequence, storedCatalog, sequence);
         scrubber = new ObjectScrubber(stream, damage, resources.baseEnvironment(), () -> stored);
@@ -232,6 +232,18 @@ public final class ArchiveWorker implements AutoCloseable {
             LogObject object = stream.readHeader(sequence);
             resources.logEnvironment().runTasks(listAllTails(), tail -> tail.replayObject(object));
         }
+    }
+
+    /** Returns the time through which the archive has the pauses, or 0. A slice without a time relies on the other slices. */
+    private long findPausesKnownTimeMs(ArchiveStream.@Nullable Head head) throws IOException {
+        long ownTimeMs = head == null ? 0 : head.computeArchivedTimeMs();
+        long knownTimeMs = ownTimeMs;
+        for (int index = 0; ownTimeMs == 0 && index < options.slice().count(); index++) {
+            ArchiveStream other = archive.getStream(index);
+            ArchiveStream.Head otherHead = other.findIntactHead(new ObjectDamage(other));
+            knownTimeMs = Math.max(knownTimeMs, otherHead == null ? 0 : otherHead.computeArchivedTimeMs());
+        }
+        return Math.min(knownTimeMs, resources.wallTimeMs().getAsLong());
     }
 
     /** The state of logClient must have been read after the shards' time earliestMs. */

@@ -18,14 +18,15 @@ final class PauseHistory {
     private final List<Pause> pauses;
     private long lastReadingMs;
 
-    /** archivedTimeMs is the slice's last archived time, or 0 if that is unknown. */
+    /** archivedTimeMs is the last time whose pauses the archive has, or 0 if there is none. */
     PauseHistory(List<Pause> storedPauses, long archivedTimeMs) {
         pauses = new ArrayList<>(storedPauses);
-        lastReadingMs = Math.max(0, archivedTimeMs) - MAX_READING_AGE_MS;
+        lastReadingMs = archivedTimeMs - MAX_READING_AGE_MS;
     }
 
-    /** The directory had exactly pausedNames at some time from earliestMs through latestMs. */
+    /** The directory had exactly pausedNames at some time from earliestMs through latestMs. An unknown earliestMs is not positive. */
     synchronized void recordReading(Set<String> pausedNames, long earliestMs, long latestMs) {
+        long readingMs = earliestMs > 0 ? earliestMs : lastReadingMs;
         pauses.replaceAll(pause -> {
             if (pause.endMs() != OPEN_END_MS) {
                 return pause;
@@ -37,10 +38,10 @@ final class PauseHistory {
         });
         for (String name : pausedNames) {
             if (pauses.stream().noneMatch(pause -> pause.functionName().equals(name) && pause.endMs() == OPEN_END_MS)) {
-                pauses.add(new Pause(name, Math.min(lastReadingMs, earliestMs), OPEN_END_MS));
+                pauses.add(new Pause(name, Math.min(lastReadingMs, readingMs), OPEN_END_MS));
             }
         }
-        lastReadingMs = earliestMs;
+        lastReadingMs = readingMs;
     }
 
     synchronized List<Pause> listPauses() {
