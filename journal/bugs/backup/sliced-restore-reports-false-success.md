@@ -12,3 +12,4 @@ complete only if all owners say so.
 
 **Tests.** `RestoreScenarioTest.refusesEverySliceOnceTheClusterHasServed` and `loadsShardAgainThatHasLostItsChunksBetweenAttempts`.
 `ArchiveCommandTest` repeated a killed slice while the other one could finish the restore, and expected success. It now has a third slice, which runs last.
+`RestoreScenarioTest` has the cases in which a repeated slice or concurrent slices finish a restore.

@@ -23,7 +23,6 @@ import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
 import io.hotshard.cluster.backup.BackupMessage.MoveRange;
-import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.engine.move.MoveMessage;
@@ -34,13 +33,16 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores a backup with two counters, a stored result, and a scheduled call that borrows a counter. */
 final class RestoreScenarioTest {
     private static final int RETENTION_MS = 5000;
+    private static final Slice FIRST_SLICE = new Slice(0, 2);
+    private static final Slice SECOND_SLICE = new Slice(1, 2);
 
     @AutoClose
     private final Scenario source = Scenario.startWithRetention(RETENTION_MS);
@@ -98,9 +102,75 @@ final class RestoreScenarioTest {
         restoreInto(target);
         assertRestored(target);
 
-        for (Slice slice : List.of(new Slice(0, 2), new Slice(1, 2))) {
-            assertRefused("already has the data of this backup", () -> restoreSlice(slice));
+        for (Slice slice : List.of(FIRST_SLICE, SECOND_SLICE)) {
+            assertRefused("already has the data of this backup", () -> restoreSlice(target, slice, Interceptor.NONE));
         }
+    }
+
+    @Test
+    void repeatedSliceFinishesRestoreAfterBeingKilledAtAnyRequest() throws IOException {
+        int killedCount = 0;
+        for (boolean wasKilled = true; wasKilled; killedCount++) {
+            try (Scenario scenario = Scenario.startCluster()) {
+                assertEquals(List.of(OWNER), restoreSlice(scenario, FIRST_SLICE, Interceptor.NONE));
+                AtomicInteger remainingCount = new AtomicInteger(killedCount);
+                try {
+                    assertEquals(List.of(), restoreSlice(scenario, SECOND_SLICE, (_, _, _) -> {
+                        if (remainingCount.getAndDecrement() == 0) {
+                            throw new CancellationException();
+                        }
+                    }));
+                    wasKilled = false;
+                } catch (CancellationException _) {
+                    assertEquals(List.of(), restoreSlice(scenario, SECOND_SLICE, Interceptor.NONE));
+                }
+                assertRestored(scenario);
+            }
+        }
+        assertTrue(killedCount > 1);
+    }
+
+    @Test
+    void repeatedFirstSliceFinishesRestoreThatTheOtherHasLeftPending() throws IOException {
+        assertThrows(
+                CancellationException.class,
+                () -> restoreSlice(target, FIRST_SLICE, (_, _, request) -> {
+                    if (request instanceof LoadChunk chunk && chunk.sequence() == 1) {
+                        throw new CancellationException();
+                    }
+                }));
+        assertEquals(List.of(HOME, THIRD), restoreSlice(target, SECOND_SLICE, Interceptor.NONE));
+        assertUnavailable();
+
+        assertEquals(List.of(), restoreSlice(target, FIRST_SLICE, Interceptor.NONE));
+
+        assertRestored(target);
+    }
+
+    /** The second slice runs whole before each request in turn, from the first slice's first chunk on. */
+    @Test
+    void concurrentSlicesFinishRestoreInAnyOrder() throws IOException {
+        Set<Boolean> finishedInSecondSlice = new HashSet<>();
+        for (int sentCount = 0; ; sentCount++) {
+            try (Scenario scenario = Scenario.startCluster()) {
+                AtomicInteger remainingCount = new AtomicInteger(sentCount);
+                AtomicBoolean isLoading = new AtomicBoolean();
+                AtomicReference<List<Integer>> secondPendingIds = new AtomicReference<>();
+                List<Integer> firstPendingIds = restoreSlice(scenario, FIRST_SLICE, (_, _, request) -> {
+                    isLoading.compareAndSet(false, request instanceof LoadChunk);
+                    if (isLoading.get() && remainingCount.getAndDecrement() == 0) {
+                        secondPendingIds.set(restoreSlice(scenario, SECOND_SLICE, Interceptor.NONE));
+                    }
+                });
+                if (secondPendingIds.get() == null) {
+                    break;
+                }
+                assertTrue(firstPendingIds.isEmpty() || secondPendingIds.get().isEmpty(), "sentCount=" + sentCount);
+                finishedInSecondSlice.add(secondPendingIds.get().isEmpty());
+                assertRestored(scenario);
+            }
+        }
+        assertEquals(Set.of(false, true), finishedInSecondSlice);
     }
 
     @Test
@@ -326,8 +396,9 @@ final class RestoreScenarioTest {
         new ScriptedCommand(scenario.cluster, Interceptor.NONE).restoreBackup(backup);
     }
 
-    private void restoreSlice(Slice slice) throws IOException {
-        new Restorer(new ScriptedCommand(target.cluster, Interceptor.NONE), backup.backup(), BackupOptions.DEFAULT)
+    private List<Integer> restoreSlice(Scenario scenario, Slice slice, Interceptor interceptor) throws IOException {
+        return new Restorer(
+                        new ScriptedCommand(scenario.cluster, interceptor), backup.backup(), ScriptedCommand.OPTIONS)
                 .restoreSlice(slice, _ -> {}, Progress.NONE);
     }
 

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 /** The backup or restore command of a scenario. It passes each request to interceptor before it sends it. */
 record ScriptedCommand(BackupEnvironment environment, Interceptor interceptor) implements BackupEnvironment {
     /** Each chunk has one or two rows. */
-    private static final BackupOptions OPTIONS = new BackupOptions(16, Scenario.TIMEOUT_MS * EventQueue.MS);
+    static final BackupOptions OPTIONS = new BackupOptions(16, Scenario.TIMEOUT_MS * EventQueue.MS);
 
     @FunctionalInterface
     interface Interceptor {
