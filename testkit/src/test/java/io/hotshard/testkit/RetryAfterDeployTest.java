@@ -12,6 +12,7 @@ import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.api.Since;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
@@ -42,6 +43,30 @@ final class RetryAfterDeployTest {
             }
         }
     }
+
+    enum Channel {
+        EMAIL
+    }
+
+    enum ExtendedChannel {
+        EMAIL,
+        PHONE
+    }
+
+    record Contact(@Nullable String email) {
+        Contact {
+            if (email == null) {
+                throw new InvalidArgumentException("email is required");
+            }
+        }
+    }
+
+    record ExtendedContact(
+            @Nullable String email, @Since(1) @Nullable String phone) {}
+
+    record Notice(long accountId, List<Contact> contacts, Channel channel) {}
+
+    record ExtendedNotice(long accountId, List<ExtendedContact> contacts, ExtendedChannel channel) {}
 
     record Version(List<Table<?>> getTables, List<TransactionFunction<?, ?>> getFunctions) implements Application {}
 
@@ -120,6 +145,41 @@ final class RetryAfterDeployTest {
         deployFunction(CREDIT);
 
         assertEquals(Result.ok(new Account(7, 5000)), callCredit(requestId).result());
+    }
+
+    static Stream<Arguments> listNotices() {
+        return Stream.of(
+                Arguments.of("555", ExtendedChannel.EMAIL, false),
+                Arguments.of(null, ExtendedChannel.PHONE, false),
+                Arguments.of(null, ExtendedChannel.EMAIL, true));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listNotices")
+    void storesRefusalOfNestedConstructorOnlyIfArgumentsFitSchema(
+            @Nullable String phone, ExtendedChannel channel, boolean isStored) {
+        TransactionFunction<ExtendedNotice, Account> extended = TransactionFunction.define(
+                        "notify", ExtendedNotice.class, Account.class)
+                .homeIn(KIND, ExtendedNotice::accountId)
+                .writes((context, notice) -> addCents(context, notice.accountId(), 1));
+        ExtendedNotice arguments = new ExtendedNotice(7, List.of(new ExtendedContact(null, phone)), channel);
+        deployFunction(TransactionFunction.define("notify", Notice.class, Account.class)
+                .homeIn(KIND, Notice::accountId)
+                .writes(RetryAfterDeployTest::failExecution));
+        RequestId requestId = requests.createRequestId(extended);
+        CallOutcome<Account> first =
+                requests.submitCall(extended, arguments, requestId).get();
+        assertEquals(ErrorCode.INVALID_ARGUMENT, first.error().getErrorCode());
+
+        deployFunction(extended);
+
+        CallOutcome<Account> retry =
+                requests.submitCall(extended, arguments, requestId).get();
+        if (isStored) {
+            assertEquals(ErrorCode.INVALID_ARGUMENT, retry.error().getErrorCode());
+        } else {
+            assertEquals(Result.ok(new Account(7, 1)), retry.result());
+        }
     }
 
     @Test

@@ -175,6 +175,16 @@ public final class ByteReader {
         return getConstant(constants, readByte());
     }
 
+    /** Skips the remaining bytes, which must be zero: each is an absent optional component of a later version. */
+    public void skipAbsentComponents(String recordName) {
+        while (hasRemaining()) {
+            int byteCount = getRemainingBytes();
+            if (readByte() != 0) {
+                throw new MalformedDataException(byteCount + " bytes follow the last component of " + recordName);
+            }
+        }
+    }
+
     static <E> E getConstant(E[] constants, int ordinal) {
         if (ordinal >= constants.length) {
             throw new MalformedDataException("ordinal=" + ordinal + " is not a constant of "

@@ -49,13 +49,8 @@ public abstract class GeneratedCodec {
     }
 
     protected final void checkEndOfInput(ByteReader reader) {
-        // A zero byte is an absent optional component of a later version.
-        while (mode == Mode.ARGUMENTS && reader.hasRemaining()) {
-            int byteCount = reader.getRemainingBytes();
-            if (reader.readByte() != 0) {
-                throw new MalformedDataException(byteCount + " bytes follow the last component of "
-                        + schema.recordType().getSimpleName());
-            }
+        if (mode == Mode.ARGUMENTS && reader.hasRemaining()) {
+            reader.skipAbsentComponents(schema.recordType().getSimpleName());
         }
     }
 

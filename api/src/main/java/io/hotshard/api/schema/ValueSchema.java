@@ -2,6 +2,7 @@ package io.hotshard.api.schema;
 
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.ValueType.Kind;
 import io.hotshard.api.schema.Schema.Field;
 import java.util.Collections;
@@ -127,6 +128,34 @@ public record ValueSchema(
             case LONG_ARRAY -> skipElements(input, input::readLong);
             case LIST -> skipElements(input, () -> getElement().skipValue(input));
             case RECORD -> children.forEach(component -> component.skipValue(input));
+        }
+    }
+
+    /** Throws MalformedDataException unless input fits this top-level record as a call's arguments. Runs no constructor. */
+    public void checkArguments(ByteReader input) {
+        ByteReader inline = openInline(input, ColumnLayout.Usage.ARGUMENTS);
+        for (ValueSchema component : children) {
+            if (inline.hasRemaining() || !component.optional) {
+                component.checkValue(inline);
+            }
+        }
+        input.skipAbsentComponents("the arguments");
+    }
+
+    private void checkValue(ByteReader input) {
+        if (!readPresence(input)) {
+            return;
+        }
+        switch (kind) {
+            case ENUM -> {
+                int ordinal = input.readVarInt();
+                if (ordinal >= constants.size()) {
+                    throw new MalformedDataException("ordinal=" + ordinal + " is not a constant of " + name);
+                }
+            }
+            case LIST -> skipElements(input, () -> getElement().checkValue(input));
+            case RECORD -> children.forEach(component -> component.checkValue(input));
+            default -> skipPresentValue(input);
         }
     }
 

@@ -13,6 +13,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.api.schema.RefusedRecords;
+import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.ConstructedArguments;
@@ -172,10 +173,15 @@ final class CallDecoder {
     private Record decodeArguments(ClientCall call, TransactionFunction<?, ?> function, CallFrame frame) {
         try {
             return function.getArgumentCodec().decode(wrapArguments(frame));
-        } catch (RuntimeException e) {
-            throw call.hasFlag(CallFlags.TRANSCODED) && RefusedRecords.isRefusal(e)
-                    ? RefusedRecords.describeRefusal(function.getArgumentType(), wrapArguments(frame), e)
-                    : e;
+        } catch (MalformedDataException e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            // A nested constructor runs before the codec has read the bytes that only a later version can decode.
+            ValueSchema.describeRecord(function.getArgumentType()).checkArguments(wrapArguments(frame));
+            if (call.hasFlag(CallFlags.TRANSCODED) && RefusedRecords.isRefusal(e)) {
+                throw RefusedRecords.describeRefusal(function.getArgumentType(), wrapArguments(frame), e);
+            }
+            throw e;
         }
     }
 
