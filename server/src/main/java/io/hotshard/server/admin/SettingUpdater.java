@@ -26,6 +26,11 @@ public record SettingUpdater(AdminClient admin) {
 
     /** Returns once all live nodes have applied the value. The result names the other nodes, and those that a restart would revert. */
     public List<Integer> updateSetting(String name, Change change) throws IOException {
+        return listPendingNodeIds(applySetting(name, change));
+    }
+
+    /** Returns the version of a state that has the value, once all live nodes have applied it. */
+    public long applySetting(String name, Change change) throws IOException {
         long stateVersion = storeValue(name, change);
         admin.waitForState(
                 state -> {
@@ -33,6 +38,11 @@ public record SettingUpdater(AdminClient admin) {
                     return state.getVersion() >= stateVersion && setting != null && setting.applied();
                 },
                 TIMEOUT);
+        return stateVersion;
+    }
+
+    /** Returns the nodes that lack stateVersion, and those that a restart would revert to an earlier one. */
+    public List<Integer> listPendingNodeIds(long stateVersion) throws IOException {
         ClusterSurvey survey = admin.surveyCluster();
         long deadlineNs = System.nanoTime() + CACHE_TIMEOUT.toNanos();
         return survey.status().nodes().stream()
@@ -46,14 +56,18 @@ public record SettingUpdater(AdminClient admin) {
                 .toList();
     }
 
+    /** Returns whether the node of report has stateVersion, and keeps it after a restart. */
+    public static boolean hasStoredState(NodeStatus report, long stateVersion) {
+        return report.directoryVersion() >= stateVersion
+                && Objects.requireNonNullElse(report.cachedDirectoryVersion(), stateVersion) >= stateVersion;
+    }
+
     /** Returns false if the node of report has not stored stateVersion by deadlineNs, as with a full disk. */
     private boolean waitUntilCached(NodeStatus report, long stateVersion, long deadlineNs) {
         NodeStatus latest = report;
         try {
             // Another node can have used up the time, so each is asked again at least once.
-            for (int pollCount = 0;
-                    Objects.requireNonNullElse(latest.cachedDirectoryVersion(), stateVersion) < stateVersion;
-                    pollCount++) {
+            for (int pollCount = 0; !hasStoredState(latest, stateVersion); pollCount++) {
                 if (pollCount > 0 && System.nanoTime() - deadlineNs > 0) {
                     return false;
                 }

@@ -30,8 +30,8 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
     /** Like {@link #pauseFunction}, but also accepts the functions that a deploy has removed. */
     public List<Integer> pauseFunctions(Set<String> addedNames) throws IOException {
         AdminClient admin = new AdminClient(cluster);
-        List<Integer> pendingNodeIds = updateNames(admin, names -> names.addAll(addedNames));
-        List<Integer> shardIds = ShardConfirmation.createForPause(admin, fetchRevision(admin), pendingNodeIds)
+        long stateVersion = updateNames(admin, names -> names.addAll(addedNames));
+        List<Integer> shardIds = ShardConfirmation.createForPause(admin, fetchRevision(admin), stateVersion)
                 .waitForShards(shardTimeout);
         if (!shardIds.isEmpty()) {
             throw new IOException(
@@ -40,7 +40,7 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
                             + ". The other shards refuse it, and these do when their nodes reach the directory;"
                             + " see 'hotshard status'");
         }
-        return pendingNodeIds;
+        return new SettingUpdater(admin).listPendingNodeIds(stateVersion);
     }
 
     /** A paused function can be resumed also after a deploy has removed it. */
@@ -49,11 +49,14 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
         if (!PausedFunctions.readNames(admin.getClusterState()).contains(name)) {
             requireFunction(name);
         }
-        return updateNames(admin, names -> names.remove(name));
+        return new SettingUpdater(admin).listPendingNodeIds(updateNames(admin, names -> names.remove(name)));
     }
 
-    /** A shard serves only with the revision that it has logged, so the update repeats up to any that the directory has lost. */
-    private static List<Integer> updateNames(AdminClient admin, Consumer<Set<String>> change) throws IOException {
+    /**
+     * Returns the version of a state that has the change. A shard serves only with the revision that it has logged, so the update
+     * repeats up to any that the directory has lost.
+     */
+    private static long updateNames(AdminClient admin, Consumer<Set<String>> change) throws IOException {
         long loggedRevision = admin.surveyCluster().reportsByNodeId().values().stream()
                 .flatMap(report -> report.shards().stream())
                 .map(shard -> shard.engine().catalogFloor())
@@ -61,15 +64,15 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
                 .mapToLong(CatalogFloor::pauseRevision)
                 .max()
                 .orElse(0);
-        List<Integer> pendingNodeIds;
+        long stateVersion;
         do {
-            pendingNodeIds = new SettingUpdater(admin).updateSetting(PausedFunctions.SETTING_NAME, state -> {
+            stateVersion = new SettingUpdater(admin).applySetting(PausedFunctions.SETTING_NAME, state -> {
                 Set<String> names = PausedFunctions.readNames(state);
                 change.accept(names);
                 return PausedFunctions.encodeNames(names, state, loggedRevision);
             });
         } while (fetchRevision(admin) < loggedRevision);
-        return pendingNodeIds;
+        return stateVersion;
     }
 
     private static long fetchRevision(AdminClient admin) throws IOException {

@@ -7,6 +7,7 @@ import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.ClusterSurvey;
 import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.admin.SettingUpdater;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -44,12 +45,12 @@ final class ShardConfirmation {
                 node -> node.applicationVersion() >= version && !isVersion3Active(node));
     }
 
-    /** pendingNodeIds have yet to store the setting of revision. */
-    static ShardConfirmation createForPause(AdminClient admin, long revision, List<Integer> pendingNodeIds) {
+    /** The cluster state of stateVersion has the setting of revision. */
+    static ShardConfirmation createForPause(AdminClient admin, long revision, long stateVersion) {
         return new ShardConfirmation(
                 admin,
                 floor -> floor.pauseRevision() >= revision,
-                node -> !isVersion3Active(node) && !pendingNodeIds.contains(node.nodeId()));
+                node -> !isVersion3Active(node) && SettingUpdater.hasStoredState(node, stateVersion));
     }
 
     private static boolean isVersion3Active(NodeStatus node) {

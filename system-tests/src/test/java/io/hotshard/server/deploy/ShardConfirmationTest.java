@@ -2,12 +2,14 @@ package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
@@ -17,11 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,9 +44,9 @@ final class ShardConfirmationTest {
     private int shardId;
     private int replacingNodeId;
     private int absentNodeId;
+    private Path extendedJarFile;
 
-    @BeforeEach
-    void startCluster() throws IOException {
+    private void startCluster(int clusterVersion) throws IOException {
         cluster = new TestCluster(
                 directory.resolve("cluster"),
                 NODE_COUNT,
@@ -51,6 +54,11 @@ final class ShardConfirmationTest {
                 Transport.LOOPBACK,
                 Map.of("controlPollIntervalMs", 200L, "repairDelayMs", 600_000L),
                 CounterJar.BASE.buildJar(directory));
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            Path file = cluster.getNodeDirectory(nodeId).getConfigFile();
+            Files.writeString(
+                    file, Files.readString(file).replaceFirst("(?<=\"initialVersion\" : )[0-9]+", "" + clusterVersion));
+        }
         cluster.startAllNodes();
         Deployer.fetchDeployment(cluster.admin);
         ClusterState state = cluster.admin.getClusterState();
@@ -62,10 +70,12 @@ final class ShardConfirmationTest {
         shardId = shards.getFirst().shardId();
         absentNodeId = shards.getFirst().getDataNodeIds().getFirst();
         replacingNodeId = shards.get(1).getDataNodeIds().getFirst();
+        extendedJarFile = EXTENDED.buildJar(directory);
     }
 
     @Test
     void failsDeployAndPauseThatShardHasNotLogged() throws IOException {
+        startCluster(ClusterVersions.V3);
         byte[] jar = Files.readAllBytes(EXTENDED.buildJar(directory));
         cluster.stopNode(absentNodeId);
 
@@ -78,17 +88,37 @@ final class ShardConfirmationTest {
     }
 
     @Test
-    void keepsNodeWithReplacedJarUnreadyUntilAllShardsHaveLoggedIt() throws IOException {
-        Path jarFile = cluster.getNodeDirectory(replacingNodeId).path().resolve("application.jar");
-        Files.copy(EXTENDED.buildJar(directory), jarFile, StandardCopyOption.REPLACE_EXISTING);
+    void confirmsPauseOfNodeThatReturnsDuringWaitBeforeVersion3() throws Exception {
+        startCluster(ClusterVersions.V3 - 1);
         cluster.stopNode(absentNodeId);
-        cluster.stopNode(replacingNodeId);
+        FutureTask<List<Integer>> pause = new FutureTask<>(
+                () -> new FunctionPauser(cluster.file, TestCluster.TIMEOUT).pauseFunction("getCounter"));
+        Thread thread = Thread.ofPlatform().daemon().start(pause);
+        cluster.waitForStatus(_ -> Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals(ShardConfirmation.class.getName())));
 
-        cluster.startNode(replacingNodeId);
+        cluster.startAllNodes();
+
+        assertFalse(pause.get().contains(absentNodeId));
+    }
+
+    @Test
+    void keepsNodeWithReplacedJarUnreadyUntilAllShardsHaveLoggedIt() throws IOException {
+        startCluster(ClusterVersions.V3);
+        cluster.stopNode(absentNodeId);
+
+        replaceJar(replacingNodeId);
 
         cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("DEPLOYING"));
         cluster.startAllNodes();
         cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("OK"));
+    }
+
+    private void replaceJar(int nodeId) throws IOException {
+        Path jarFile = cluster.getNodeDirectory(nodeId).path().resolve("application.jar");
+        Files.copy(extendedJarFile, jarFile, StandardCopyOption.REPLACE_EXISTING);
+        cluster.stopNode(nodeId);
+        cluster.startNode(nodeId);
     }
 
     private String probeReadiness(int nodeId) {
