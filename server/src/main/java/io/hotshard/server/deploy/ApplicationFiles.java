@@ -130,6 +130,19 @@ final class ApplicationFiles {
         writeIfChanged(getStateFile(), content.getBytes(StandardCharsets.UTF_8));
     }
 
+    boolean hasUnconfirmedMarker() {
+        return Files.exists(getUnconfirmedMarker());
+    }
+
+    /** The marker is a file of its own, because release 0.4.0 refuses a state file with another field. */
+    void writeUnconfirmedMarker(boolean isPresent) throws IOException {
+        if (isPresent) {
+            writeIfChanged(getUnconfirmedMarker(), new byte[0]);
+        } else {
+            Files.deleteIfExists(getUnconfirmedMarker());
+        }
+    }
+
     /** Returns what follows the file's leading digest, or null if the file is absent or damaged. */
     byte @Nullable [] readDigestedFile(String fileName) throws IOException {
         byte[] content = readIfPresent(directory.resolve(fileName));
@@ -143,6 +156,10 @@ final class ApplicationFiles {
 
     private Path getStateFile() {
         return directory.resolve("state");
+    }
+
+    private Path getUnconfirmedMarker() {
+        return directory.resolve("unconfirmed-deploy");
     }
 
     private static void writeIfChanged(Path file, byte[] content) throws IOException {

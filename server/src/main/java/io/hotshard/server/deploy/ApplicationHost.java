@@ -90,7 +90,6 @@ public final class ApplicationHost implements AutoCloseable {
     private volatile @Nullable Supplier<HotshardClient> clientSupplier;
     private volatile Consumer<LoadedApplication> applicationListener = _ -> {};
     private volatile @Nullable Running running;
-    private volatile boolean isDeployUnconfirmed;
 
     // These belong to the maintainer's thread.
     private @Nullable ShardConfirmation shardConfirmation;
@@ -98,6 +97,7 @@ public final class ApplicationHost implements AutoCloseable {
 
     // These belong to the loader's thread.
     private @Nullable ScheduledFuture<?> retry;
+    private boolean hasBegunDeploy;
     private String lastFailure = "";
     private long retryDelayMs = MIN_RETRY_DELAY_MS;
 
@@ -140,7 +140,7 @@ public final class ApplicationHost implements AutoCloseable {
                 isFirstStart);
         readDeploymentOfPeers();
         try {
-            runAgentStep();
+            agent.runStep();
         } catch (IncompatibleApplicationException | UnsupportedFormatException e) {
             throw new ConfigurationException(String.valueOf(e.getMessage()), e);
         } catch (IOException | RuntimeException e) {
@@ -174,7 +174,7 @@ public final class ApplicationHost implements AutoCloseable {
 
     /** Returns whether this node deploys its configured application, and a shard can still run the replaced one. */
     public boolean isDeployUnconfirmed() {
-        return isDeployUnconfirmed;
+        return store.isDeployUnconfirmed();
     }
 
     /** Returns a client of the other nodes, with a timeout that is short enough for a node's start. */
@@ -238,7 +238,7 @@ public final class ApplicationHost implements AutoCloseable {
         }
         try {
             input.deliverInput();
-            boolean isComplete = runAgentStep();
+            boolean isComplete = agent.runStep();
             lastFailure = "";
             retryDelayMs = MIN_RETRY_DELAY_MS;
             if (isComplete) {
@@ -256,22 +256,17 @@ public final class ApplicationHost implements AutoCloseable {
         }
     }
 
-    private boolean runAgentStep() throws IOException, IncompatibleApplicationException {
-        try {
-            return agent.runStep();
-        } finally {
-            if (agent.getState() == State.PROPOSING || agent.getState() == State.AWAITING_DEPLOY) {
-                isDeployUnconfirmed = true;
-            }
-        }
-    }
-
     private void confirmDeploy() throws IOException {
         Running current = running;
-        if (!isDeployUnconfirmed || current == null) {
+        if (!store.isDeployUnconfirmed() || current == null) {
             return;
         }
-        long version = current.engineCatalog().getVersion();
+        // After a restart, the node can run the replaced version while its own is only staged.
+        DurableState stored = store.getState();
+        Release staged = Objects.requireNonNull(stored.deployment()).staged();
+        long version = staged.applicationId().equals(stored.configuredId())
+                ? staged.version()
+                : current.engineCatalog().getVersion();
         if (shardConfirmation == null) {
             List<ClusterFile.Node> nodes =
                     PeerNodes.listNodes(Objects.requireNonNull(node).getClusterState());
@@ -283,7 +278,9 @@ public final class ApplicationHost implements AutoCloseable {
             LOGGER.warn("This node is not ready until shardIds={} have confirmed version={}", shardIds, version);
         }
         unconfirmedShardIds = shardIds;
-        isDeployUnconfirmed = !shardIds.isEmpty();
+        if (shardIds.isEmpty()) {
+            store.markDeployConfirmed();
+        }
     }
 
     private void runMaintenance() {
@@ -442,8 +439,23 @@ public final class ApplicationHost implements AutoCloseable {
 
         @Override
         public void storeState(DurableState state) {
+            hasBegunDeploy |= agent.getState() == State.PROPOSING || agent.getState() == State.AWAITING_DEPLOY;
+            if (requiresConfirmation(state)) {
+                store.markDeployUnconfirmed();
+            }
             store.storeState(state);
             releases.unloadOtherReleases(Objects.requireNonNull(state.deployment()));
+        }
+
+        /** Returns whether next is the first state with a configured application that this node deploys, or that has replaced its jar. */
+        private boolean requiresConfirmation(DurableState next) {
+            String previousId = store.getState().configuredId();
+            if (agent.getState() == State.PROPOSING || Objects.equals(previousId, next.configuredId())) {
+                return false;
+            }
+            String stagedId = Objects.requireNonNull(next.deployment()).staged().applicationId();
+            return hasBegunDeploy
+                    || (previousId != null && configuredJar != null && stagedId.equals(next.configuredId()));
         }
 
         @Override

@@ -32,6 +32,7 @@ final class ApplicationStore {
     private final Map<String, Long> uploadTimesNsByDigest = new ConcurrentHashMap<>();
 
     private volatile DurableState state;
+    private volatile boolean isDeployUnconfirmed;
     private volatile long failureTimeNs;
     private volatile boolean hasAllFiles = true;
 
@@ -39,10 +40,30 @@ final class ApplicationStore {
         this.files = files;
         this.peers = peers;
         this.state = files.readState();
+        this.isDeployUnconfirmed = files.hasUnconfirmedMarker();
     }
 
     DurableState getState() {
         return state;
+    }
+
+    /** Returns whether a shard has yet to confirm the deploy of the node's configured application. */
+    boolean isDeployUnconfirmed() {
+        return isDeployUnconfirmed;
+    }
+
+    /** The next {@link #storeState} of another state stores the mark first. */
+    void markDeployUnconfirmed() {
+        isDeployUnconfirmed = true;
+    }
+
+    synchronized void markDeployConfirmed() {
+        try {
+            files.writeUnconfirmedMarker(false);
+        } catch (IOException e) {
+            reportFailure(e);
+        }
+        isDeployUnconfirmed = false;
     }
 
     void addConfiguredPart(byte[] part) {
@@ -121,6 +142,7 @@ final class ApplicationStore {
                     .filter(configuredPartsByDigest::containsKey)
                     .toList());
         }
+        files.writeUnconfirmedMarker(isDeployUnconfirmed);
         files.writeState(current);
         return current;
     }

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -43,6 +44,7 @@ final class ShardConfirmationTest {
 
     private int shardId;
     private int replacingNodeId;
+    private int otherNodeId;
     private int absentNodeId;
     private Path extendedJarFile;
 
@@ -70,6 +72,7 @@ final class ShardConfirmationTest {
         shardId = shards.getFirst().shardId();
         absentNodeId = shards.getFirst().getDataNodeIds().getFirst();
         replacingNodeId = shards.get(1).getDataNodeIds().getFirst();
+        otherNodeId = shards.get(2).getDataNodeIds().getFirst();
         extendedJarFile = EXTENDED.buildJar(directory);
     }
 
@@ -114,11 +117,53 @@ final class ShardConfirmationTest {
         cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("OK"));
     }
 
+    @Test
+    void keepsConfirmationOfReplacedJarPendingAcrossRestart() throws IOException {
+        startCluster(ClusterVersions.V3);
+        cluster.stopNode(absentNodeId);
+        replaceJar(replacingNodeId);
+        cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("DEPLOYING"));
+
+        cluster.stopNode(replacingNodeId);
+        cluster.startNode(replacingNodeId);
+
+        assertEquals("DEPLOYING", waitForFinalReadiness(replacingNodeId));
+        cluster.startAllNodes();
+        cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("OK"));
+
+        cluster.stopNode(absentNodeId);
+        cluster.stopNode(replacingNodeId);
+        cluster.startNode(replacingNodeId);
+        assertEquals("OK", waitForFinalReadiness(replacingNodeId));
+    }
+
+    @Test
+    void confirmsReplacedJarThatAnotherNodeHasDeployed() throws IOException {
+        startCluster(ClusterVersions.V3);
+        cluster.stopNode(absentNodeId);
+        replaceJar(replacingNodeId);
+        cluster.waitForStatus(_ -> probeReadiness(replacingNodeId).contains("DEPLOYING"));
+
+        replaceJar(otherNodeId);
+
+        assertEquals("DEPLOYING", waitForFinalReadiness(otherNodeId));
+    }
+
     private void replaceJar(int nodeId) throws IOException {
         Path jarFile = cluster.getNodeDirectory(nodeId).path().resolve("application.jar");
         Files.copy(extendedJarFile, jarFile, StandardCopyOption.REPLACE_EXISTING);
         cluster.stopNode(nodeId);
         cluster.startNode(nodeId);
+    }
+
+    /** Returns OK or DEPLOYING, whichever the node answers first. */
+    private String waitForFinalReadiness(int nodeId) throws IOException {
+        AtomicReference<String> readiness = new AtomicReference<>();
+        cluster.waitForStatus(_ -> {
+            readiness.set(probeReadiness(nodeId).replaceAll("[^A-Z_]", ""));
+            return List.of("OK", "DEPLOYING").contains(readiness.get());
+        });
+        return readiness.get();
     }
 
     private String probeReadiness(int nodeId) {
