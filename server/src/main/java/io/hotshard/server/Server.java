@@ -28,13 +28,16 @@ import io.hotshard.server.node.StartupVersionCheck;
 import io.hotshard.server.warmup.WarmUps;
 import io.hotshard.storage.Prefaulter;
 import io.hotshard.storage.results.EncodingBuffers;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,8 +218,11 @@ public final class Server implements AutoCloseable {
             }
             // An earlier release created the cluster, so ApplicationHost enables versions only if the jar has changed.
             return ApplicationCode.loadUnmarkedFile(jarFile);
-        } catch (ConfigurationException e) {
-            throw directory.createKeyError("applicationJar", String.valueOf(e.getMessage()));
+        } catch (ConfigurationException | ZipException | EOFException e) {
+            String problem = e instanceof IOException ? "the jar is damaged: " + e : String.valueOf(e.getMessage());
+            ConfigurationException error = directory.createKeyError("applicationJar", problem);
+            // The volume of a missing jar can be mounted later, so only an existing jar is refused permanently.
+            throw jarFile != null && Files.isRegularFile(jarFile) ? ApplicationCode.createRefusal(error) : error;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.hotshard.server.deploy;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
 import io.hotshard.cluster.deployment.Blob;
+import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.application.MultiReleaseJars;
 import io.hotshard.server.config.ConfigurationException;
@@ -50,13 +51,23 @@ public final class ApplicationCode {
         }
     }
 
-    /** Returns this application with the versioned classes of its jar. */
+    /** Returns failure with a cause that tells a node's supervisor that no restart can load the configured jar. */
+    public static ConfigurationException createRefusal(ConfigurationException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return new ConfigurationException(message, new IncompatibleApplicationException(message));
+    }
+
+    /** Returns this configured application with the versioned classes of its jar. */
     ApplicationCode enableVersions() throws IOException {
         if (jar == null) {
             return this;
         }
         byte[] markedJar = MultiReleaseJars.enableVersions(jar);
-        return markedJar.length == jar.length ? this : loadJar(markedJar);
+        try {
+            return markedJar.length == jar.length ? this : loadJar(markedJar);
+        } catch (ConfigurationException e) {
+            throw createRefusal(e);
+        }
     }
 
     /** Passes the jar's parts to writer. The ID omits the multi-release marker, so it changes only with the user's file. */

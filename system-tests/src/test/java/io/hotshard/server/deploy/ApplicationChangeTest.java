@@ -2,12 +2,15 @@ package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
@@ -22,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -138,6 +142,27 @@ final class ApplicationChangeTest {
                 0,
                 Stream.concat(Stream.of(init), Stream.of("--allow-missing-classes"))
                         .toArray(String[]::new));
+    }
+
+    /** The server command exits with code 78 for this cause. */
+    @Test
+    void refusesUnloadableReplacementAsIncompatible() throws IOException {
+        startCluster(1);
+        cluster.stopNode(0);
+        Path jarFile = cluster.getNodeDirectory(0).path().resolve("application.jar");
+        byte[] forbiddenJar = Files.readAllBytes(
+                ADDER.insertCode("addStart", "System.exit(1);").buildJar(directory));
+
+        for (byte[] jar : List.of(forbiddenJar, Arrays.copyOf(forbiddenJar, forbiddenJar.length / 2))) {
+            Files.write(jarFile, jar);
+            ConfigurationException refusal = assertThrows(ConfigurationException.class, () -> cluster.startNode(0));
+            assertInstanceOf(IncompatibleApplicationException.class, refusal.getCause());
+            assertContains("key applicationJar", refusal.getMessage());
+        }
+
+        Files.delete(jarFile);
+        assertNull(assertThrows(ConfigurationException.class, () -> cluster.startNode(0))
+                .getCause());
     }
 
     @Test
