@@ -7,45 +7,28 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
-import io.hotshard.cluster.archive.ApplicationSource;
-import io.hotshard.cluster.archive.ArchiveOptions;
-import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.controller.Command;
-import io.hotshard.cluster.directory.Isolation;
-import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.ShardRange;
-import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reserved nodes of an ended isolation keep a shard without ranges. */
-final class SpareShardRemovalTest {
-    private static final long PARTITION_ID = 1;
-    private static final String PARTITION = RestorableCluster.getPartition(PARTITION_ID);
-    private static final long HASH = Isolation.hashPartition(PARTITION);
-    private static final List<Integer> RESERVED_NODE_IDS = List.of(3, 4, 5);
+final class SpareShardRemovalTest extends SpareShardFixture {
     private static final int RECOVERY_DURATION_MS = 15_000;
-
-    @AutoClose
-    private final ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
 
     @ParameterizedTest(name = "stoppedNodeCount={0}")
     @ValueSource(ints = {2, 3})
@@ -58,31 +41,6 @@ final class SpareShardRemovalTest {
         assertEquals(RESERVED_NODE_IDS.subList(0, stoppedNodeCount), listRemovedNodeIds());
         test.waitUntilSettled();
         assertNotEquals(shardId, isolatePartition());
-    }
-
-    @Test
-    void archivesEveryTimeWhileTheNodesOfASpareShardAreStopped() throws IOException {
-        int shardId = isolateOnReservedNodes();
-        SimulatedArchive archive = new SimulatedArchive(test.cluster, 1, new SplittableRandom(1));
-        try (ArchiveWorker worker = archive.startWorker(
-                new ScriptedCommand(test.cluster, ScriptedCommand.Interceptor.NONE),
-                ArchiveOptions.createDefault(Slice.ALL, Long.MAX_VALUE),
-                () -> new ApplicationSource.ApplicationFiles(0, Map.of()))) {
-            runWorkerRounds(worker, 4);
-            endIsolation(shardId);
-            runWorkerRounds(worker, 4);
-
-            RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
-            long stoppedMs = test.events.getWallTimeMs() + 1_000;
-            runWorkerRounds(worker, 10);
-            assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
-            RESERVED_NODE_IDS.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
-            runWorkerRounds(worker, 2 * TIMEOUT_MS / 1_000);
-
-            requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
-            assertEquals(1, archive.readStatus().restorableIntervals().size());
-            assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
-        }
     }
 
     @Test
@@ -199,6 +157,30 @@ final class SpareShardRemovalTest {
                         .awaitCount());
     }
 
+    @Test
+    void keepsSpareShardUntilItsLastReturnHasCommitted() {
+        int shardId = isolateOnReservedNodes();
+        long partitionId = findPartitionId(1);
+        int ownerShardId = test.getState()
+                .getOwner(CounterApplication.PARTITION.hashPartition(partitionId))
+                .shardId();
+        ScriptedNetwork network = createNetwork();
+        HeldFrames returns = network.holdMessages(Return.class);
+        sendIncrement(shardId, new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(partitionId, 0)), ""))
+                .awaitCount();
+        returns.waitForFrames(1);
+        HeldFrames replication = network.holdReplication(ownerShardId);
+
+        returns.releaseFrames();
+        test.events.runFor(20);
+
+        requireState(getLeaderStatus(ownerShardId).engine().lentRowCount() == 0, "the return was not applied");
+        assertEquals(List.of(shardId), getLeaderStatus(ownerShardId).engine().borrowerShardIds());
+        replication.releaseFrames();
+        test.events.runFor(RECOVERY_DURATION_MS);
+        assertEquals(List.of(), getLeaderStatus(ownerShardId).engine().borrowerShardIds());
+    }
+
     @ParameterizedTest(name = "canOpen={0}")
     @ValueSource(booleans = {true, false})
     void deletesReplicaThatMissedTheDepartureOfItsRange(boolean canOpen) {
@@ -246,51 +228,6 @@ final class SpareShardRemovalTest {
                 .orElseThrow();
     }
 
-    /** Returns the dedicated shard, which is on the reserved nodes. */
-    private int isolateOnReservedNodes() {
-        test.cluster.waitUntilHealthy(TIMEOUT_MS);
-        RESERVED_NODE_IDS.forEach(
-                nodeId -> runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));
-        test.waitUntilSettled();
-        int shardId = isolatePartition();
-        ShardRecord shard = test.getState().getShard(shardId);
-        requireState(shard.getDataNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
-        return shardId;
-    }
-
-    private void runWorkerRounds(ArchiveWorker worker, int roundCount) throws IOException {
-        for (int count = 0; count < roundCount; count++) {
-            test.events.runFor(500);
-            worker.refreshDirectory();
-            worker.copyBases();
-            worker.archiveLog();
-        }
-    }
-
-    private int isolatePartition() {
-        runCommand(new Command.Isolate(PARTITION));
-        test.waitForState(state -> state.getOwner(HASH).dedicated(), TIMEOUT_MS);
-        return test.getState().getOwner(HASH).shardId();
-    }
-
-    private void endIsolation(int shardId) {
-        runCommand(new Command.EndIsolation(PARTITION));
-        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
-        test.waitUntilSettled();
-    }
-
-    private void removeStoppedNodes(List<Integer> nodeIds) {
-        nodeIds.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
-        nodeIds.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
-        test.events.runFor(TIMEOUT_MS);
-    }
-
-    private List<Integer> listRemovedNodeIds() {
-        return RESERVED_NODE_IDS.stream()
-                .filter(nodeId -> test.getState().getNode(nodeId).isRemoved())
-                .toList();
-    }
-
     private void startMove(int sourceShardId, int destinationShardId) {
         test.cluster
                 .getShard(sourceShardId)
@@ -306,10 +243,5 @@ final class SpareShardRemovalTest {
         ScriptedNetwork network = new ScriptedNetwork(test.cluster);
         test.cluster.getNetwork().setFrameFilter(network);
         return network;
-    }
-
-    private void runCommand(Command command) {
-        HotshardException error = test.runCommand(0, command);
-        requireState(error == null, command + " failed: " + error);
     }
 }

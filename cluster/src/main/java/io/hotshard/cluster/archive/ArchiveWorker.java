@@ -21,10 +21,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +61,7 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
-    /** The worker fetched state at fetchedNs, after a leader had reached timeMs. */
+    /** The directory's leader gave state at fetchedNs, after a shard had reached timeMs. Another node's state proves nothing. */
     private record DatedState(ClusterState state, long timeMs, long fetchedNs) {}
 
     private final Archive archive;
@@ -72,9 +75,12 @@ public final class ArchiveWorker implements AutoCloseable {
     private final CatalogEditor catalog;
     private final RateLimitedLog failureLog = new RateLimitedLog(LOGGER::warn, "The archive lags");
     private final Map<Integer, ChainTail> tailsByShardId = new TreeMap<>();
+    private final Set<Integer> failedShardIds = ConcurrentHashMap.newKeySet();
+    private final StallMonitor stalls = new StallMonitor();
     private final Backfills backfills;
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
+    private final SliceUseReader otherSlices;
     private final StreamWriter writer;
     private final ApplicationArchiver applications;
     private final PauseHistory pauses;
@@ -112,6 +118,7 @@ public final class ArchiveWorker implements AutoCloseable {
         StreamCatalog storedCatalog = head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog();
         catalog = new CatalogEditor(storedCatalog);
         backfills = new Backfills(catalog);
+        otherSlices = new SliceUseReader(archive, options.slice(), catalog);
         applications = new ApplicationArchiver(stream, catalog, damage, writer, resources);
         if (head != null) {
             resumeChains(head);
@@ -123,8 +130,13 @@ public final class ArchiveWorker implements AutoCloseable {
         scrubber = new ObjectScrubber(stream, damage, resources.baseEnvironment(), () -> stored);
     }
 
-    /** Writes the next log object. Returns whether more entries are waiting. */
+    /** Writes the next log object, unless {@link StallMonitor} has paused the worker. Returns whether more entries are waiting. */
     public boolean archiveLog() throws IOException {
+        if (stalls.isPaused(resources.logEnvironment().getMonotonicNs())) {
+            return false;
+        }
+        // A cluster that returns to copies of its disks uses the ID of an abandoned shard again.
+        catalog.endAbandonments(logClient::isAbandoned, archivedTimeMs);
         advanceSpareShards();
         for (int shardId = options.slice().index();
                 shardId < logClient.getDirectory().getShardCount();
@@ -137,6 +149,7 @@ public final class ArchiveWorker implements AutoCloseable {
         applications.archiveApplication(listAllTails(), sequence);
         recordLoggedPauses();
         writeObject();
+        monitorStalls();
         return isBehind;
     }
 
@@ -147,17 +160,11 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Learns of new shards and moved replicas. */
     public void refreshDirectory() throws IOException {
-        Long barrierTimeMs = needsDatedState ? findBarrierTimeMs() : null;
+        datedState = needsDatedState ? fetchDatedState() : null;
         long earliestMs = archivedTimeMs;
         logClient.refreshState();
         recordPauses(earliestMs);
         baseClient.setState(logClient.getState());
-        datedState = barrierTimeMs == null
-                ? null
-                : new DatedState(
-                        logClient.getState(),
-                        barrierTimeMs,
-                        resources.logEnvironment().getMonotonicNs());
     }
 
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
@@ -170,13 +177,14 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     /**
-     * Searches a few stored objects for damage, which {@link #archiveLog} then repairs with a new base or application. Throws
-     * DamagedObjectException only if the store no longer has this archive.
+     * Searches a few stored objects for damage, which {@link #archiveLog} then repairs with a new base or application, and
+     * another slice for uses of this one's shards. Throws DamagedObjectException only if the store no longer has this archive.
      */
     public void verifyObjects() throws IOException {
         archive.requireDescriptor();
         if (hasWritten) {
             scrubber.runStep();
+            otherSlices.runStep(resources.baseEnvironment().getMonotonicNs());
         }
     }
 
@@ -198,6 +206,8 @@ public final class ArchiveWorker implements AutoCloseable {
                 0,
                 List.of(),
                 firstUses,
+                List.of(),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
@@ -258,6 +268,14 @@ public final class ArchiveWorker implements AutoCloseable {
                 .toList();
     }
 
+    /** Omits the shards of other slices. */
+    private List<Integer> listNeededShardIds() {
+        return catalog.listNeededShardIds().stream()
+                .filter(shardId ->
+                        shardId % options.slice().count() == options.slice().index())
+                .toList();
+    }
+
     private void planShard(int shardId) {
         ChainTail tail = tailsByShardId.get(shardId);
         if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
@@ -282,9 +300,8 @@ public final class ArchiveWorker implements AutoCloseable {
      */
     private void planLostShards() {
         int shardCount = logClient.getDirectory().getShardCount();
-        List<Integer> shardIds = catalog.listNeededShardIds().stream()
-                .filter(shardId -> shardId >= shardCount
-                        && shardId % options.slice().count() == options.slice().index())
+        List<Integer> shardIds = listNeededShardIds().stream()
+                .filter(shardId -> shardId >= shardCount)
                 .toList();
         needsDatedState = !shardIds.isEmpty()
                 || tailsByShardId.values().stream()
@@ -319,8 +336,8 @@ public final class ArchiveWorker implements AutoCloseable {
         }
     }
 
-    /** Returns null if the owner of the first range has no leader. */
-    private @Nullable Long findBarrierTimeMs() {
+    /** Returns null if the directory or the owner of the first range has no leader. */
+    private @Nullable DatedState fetchDatedState() {
         try {
             int shardId = logClient
                     .getDirectory()
@@ -328,9 +345,10 @@ public final class ArchiveWorker implements AutoCloseable {
                     .getRanges()
                     .getFirst()
                     .shardId();
-            return logClient
-                    .askReplicasInTurn(shardId, new GetBarrier(), Barrier.class)
-                    .timeMs();
+            Barrier barrier = logClient.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
+            ClusterState state = resources.logEnvironment().fetchConfirmedState();
+            return new DatedState(
+                    state, barrier.timeMs(), resources.logEnvironment().getMonotonicNs());
         } catch (IOException _) {
             return null;
         }
@@ -392,6 +410,19 @@ public final class ArchiveWorker implements AutoCloseable {
         return isRestorable ? Objects.requireNonNull(tail).getArchivedTimeMs() : 0;
     }
 
+    /** Returns the last time that the shards without a metric allow, so that the other shards' alerts report their lag. */
+    private long computeReportLimitMs() {
+        long limitMs = Long.MAX_VALUE;
+        for (int shardId : listNeededShardIds()) {
+            ChainTail tail = tailsByShardId.get(shardId);
+            if (tail == null || !tail.hasReportedTime()) {
+                long archivedMs = tail == null ? 0 : tail.getArchivedTimeMs();
+                limitMs = Math.min(limitMs, Math.max(archivedMs, catalog.getFirstUseMs(shardId)));
+            }
+        }
+        return limitMs;
+    }
+
     /** A chain's first object has no entries, so that its system rows are those of the base. */
     private boolean fetchEntries() throws IOException {
         BackupEnvironment environment = resources.logEnvironment();
@@ -404,13 +435,18 @@ public final class ArchiveWorker implements AutoCloseable {
                         tails.stream(), backfills.listDueTails(environment.getMonotonicNs()).stream())
                 .filter(tail -> !logClient.getReplicaNodeIds(tail.getShardId()).isEmpty())
                 .toList();
+        failedShardIds.clear();
+        long reportLimitMs = computeReportLimitMs();
         environment.runTasks(dueTails, tail -> {
             try {
-                isBehind.compareAndSet(
-                        false, tail.fetchEntries(logClient, remainingBytes, getRestorableTimeMs(tail.getShardId())));
+                long reportedMs = Math.min(reportLimitMs, getRestorableTimeMs(tail.getShardId()));
+                isBehind.compareAndSet(false, tail.fetchEntries(logClient, remainingBytes, reportedMs));
             } catch (IOException e) {
                 // Throws if the worker is stopping.
                 environment.sleepFor(0);
+                if (tails.contains(tail)) {
+                    failedShardIds.add(tail.getShardId());
+                }
                 failureLog.logWarning(
                         environment.getMonotonicNs(), () -> "shardId=" + tail.getShardId() + ": " + e.getMessage());
             }
@@ -423,6 +459,31 @@ public final class ArchiveWorker implements AutoCloseable {
         return isBehind.get() || tails.size() < tailsByShardId.size();
     }
 
+    /** A base can take longer than the timeout, so a shard without a chain is stalled only if it gives no barrier. */
+    private void monitorStalls() {
+        long nowNs = resources.logEnvironment().getMonotonicNs();
+        Set<Integer> unreadShardIds = listNeededShardIds().stream()
+                .filter(shardId -> catalog.getFirstUseMs(shardId) != Long.MAX_VALUE)
+                .filter(shardId -> {
+                    ChainTail tail = tailsByShardId.get(shardId);
+                    return tail == null
+                            || (failedShardIds.contains(shardId)
+                                    && !tail.getSpareProof().holdsAt(nowNs));
+                })
+                .collect(Collectors.toSet());
+        stalls.recordRound(
+                unreadShardIds, shardId -> !tailsByShardId.containsKey(shardId) && givesBarrier(shardId), nowNs);
+    }
+
+    private boolean givesBarrier(int shardId) {
+        try {
+            logClient.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /** A base starts a chain, or joins one that has reached it in the same history. */
     private void acceptBase(BaseCopier.Request request) {
         int shardId = request.shardId();
@@ -432,6 +493,7 @@ public final class ArchiveWorker implements AutoCloseable {
             return;
         }
         bases.endRequest(shardId);
+        catalog.recordLastBaseObjects(result.lastObjectNames());
         long nowMs = resources.wallTimeMs().getAsLong();
         if (tail == null) {
             Base base = new Base(result.files(), result.index(), result.timeMs(), nowMs, sequence, 0);

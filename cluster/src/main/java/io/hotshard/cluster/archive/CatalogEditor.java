@@ -4,13 +4,16 @@ import io.hotshard.cluster.archive.StreamCatalog.ArchivedApplication;
 import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
+import io.hotshard.cluster.archive.StreamCatalog.EndedAbandonment;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +27,8 @@ final class CatalogEditor {
     private final Map<Long, Long> abandonedMsByShardId;
     private final Map<Long, Long> deployMsByVersion;
     private final List<ArchivedApplication> applications;
+    private final List<String> lastBaseObjectNames;
+    private final List<EndedAbandonment> endedAbandonments;
     private long firstSequence;
 
     CatalogEditor(StreamCatalog catalog) {
@@ -34,6 +39,8 @@ final class CatalogEditor {
         abandonedMsByShardId = mergeMoments(catalog.abandonments().stream());
         deployMsByVersion = mergeMoments(catalog.deploys().stream());
         applications = new ArrayList<>(catalog.applications());
+        lastBaseObjectNames = new ArrayList<>(catalog.lastBaseObjectNames());
+        endedAbandonments = new ArrayList<>(catalog.endedAbandonments());
     }
 
     /** Returns the earliest time of each key, in a sorted and thread-safe map. */
@@ -51,7 +58,13 @@ final class CatalogEditor {
                 listMoments(deployMsByVersion),
                 List.copyOf(applications),
                 isolatedPartitions,
-                pauses);
+                pauses,
+                List.copyOf(lastBaseObjectNames),
+                List.copyOf(endedAbandonments));
+    }
+
+    void recordLastBaseObjects(List<String> names) {
+        lastBaseObjectNames.addAll(names);
     }
 
     void recordUses(Collection<Integer> shardIds, long timeMs) {
@@ -72,6 +85,16 @@ final class CatalogEditor {
         abandonedMsByShardId.putIfAbsent((long) shardId, timeMs);
     }
 
+    /** Makes every time after endMs need the shards that no longer pass isAbandoned. */
+    void endAbandonments(IntPredicate isAbandoned, long endMs) {
+        abandonedMsByShardId.forEach((shardId, startMs) -> {
+            if (!isAbandoned.test(shardId.intValue())) {
+                endedAbandonments.add(new EndedAbandonment(shardId.intValue(), startMs, endMs));
+                abandonedMsByShardId.remove(shardId);
+            }
+        });
+    }
+
     /** Returns the shards that have a chain or a use, and were not abandoned. */
     List<Integer> listNeededShardIds() {
         return Stream.concat(
@@ -82,9 +105,16 @@ final class CatalogEditor {
                 .toList();
     }
 
+    /** Returns Long.MAX_VALUE if no use is known. */
+    long getFirstUseMs(int shardId) {
+        return firstUseMsByShardId.getOrDefault((long) shardId, Long.MAX_VALUE);
+    }
+
     /** Returns whether shardId was created after the slice's first object, and has had no chain. */
     boolean isNewShard(int shardId) {
-        return shardId >= initialShardCount && chains.stream().noneMatch(chain -> chain.shardId() == shardId);
+        return shardId >= initialShardCount
+                && chains.stream().noneMatch(chain -> chain.shardId() == shardId)
+                && endedAbandonments.stream().noneMatch(abandonment -> abandonment.shardId() == shardId);
     }
 
     @Nullable
@@ -169,6 +199,8 @@ final class CatalogEditor {
             }
             return chain.withBases(List.copyOf(bases.subList(firstIndex, bases.size())));
         });
+        Set<String> baseDirectories = ArchiveStream.listBaseDirectories(chains);
+        lastBaseObjectNames.removeIf(name -> !baseDirectories.contains(ArchiveStream.getParentName(name)));
         firstSequence = Math.max(
                 firstSequence,
                 chains.stream()
