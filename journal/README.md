@@ -180,9 +180,15 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Backup
 
 - [An archive accepted another cluster if both files lacked `clusterId`](bugs/backup/archive-accepts-another-cluster.md)
+- [No alert fired for a shard that the worker had never read](bugs/backup/archive-alert-misses-unread-shard.md)
+- [A restarted worker dated a pause back to the archive's start](bugs/backup/archive-backdates-pause.md)
 - [The archive fell behind with one slow follower](bugs/backup/archive-follows-slow-replica.md)
 - [The archive listed times that could not be restored](bugs/backup/archive-lists-unrestorable-times.md)
+- [The archive omitted a shard whose ID had once been abandoned](bugs/backup/archive-omits-reused-shard-id.md)
 - [The archive gave up log that a stopped replica had](bugs/backup/archive-skips-retained-log.md)
+- [A lost shard that only another slice knew stopped the archive](bugs/backup/archive-slice-misses-lost-shard.md)
+- [`archive status` missed the absence of a large base's last objects](bugs/backup/archive-status-misses-end-of-base.md)
+- [An outdated directory made a used shard look lost or spare](bugs/backup/archive-trusts-outdated-directory.md)
 - [The archive waited forever for a shard that restored copies lacked](bugs/backup/archive-waits-for-lost-shard.md)
 - [A stopped shard without ranges stopped the archive](bugs/backup/archive-waits-for-spare-shard.md)
 - [The archive's worker stopped without exiting](bugs/backup/archive-worker-stalls.md)
@@ -192,6 +198,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A backup waited for a shard that had been abandoned](bugs/backup/backup-waits-for-abandoned-shard.md)
 - [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
 - [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
+- [Continuing a restore that release 0.4.0 began skipped rows and results](bugs/backup/continued-restore-skips-data.md)
+- [One damaged S3 object failed every restore](bugs/backup/damaged-s3-object-blocks-restores.md)
 - [A deposed leader ended the change feed with `HISTORY_LOST`](bugs/backup/deposed-leader-reports-lost-history.md)
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
 - [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
@@ -202,10 +210,12 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Two overlapping restores lost rows](bugs/backup/restore-loads-former-owners.md)
 - [A restore omitted the shards that the controller had added](bugs/backup/restore-omits-added-shards.md)
 - [A restore resumed a paused function](bugs/backup/restore-resumes-paused-function.md)
+- [A restored cut needed more row memory than its cluster had](bugs/backup/restore-splits-full-pages.md)
 - [A repeated restore waited for an abandoned shard](bugs/backup/restore-waits-for-abandoned-shard.md)
 - [Restored results were expired after `settings set`](bugs/backup/restored-results-expire.md)
 - [A sliced restore left a new shard unavailable](bugs/backup/sliced-restore-leaves-shard-loading.md)
 - [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
+- [A worker that could not reach one shard kept its standby waiting](bugs/backup/stalled-archive-worker-blocks-standby.md)
 - [A cluster that a1e7bf5d had restored never served after the upgrade](bugs/backup/upgrade-of-restored-cluster.md)
 
 ### Clients
@@ -214,6 +224,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Java calls and exports never completed](bugs/clients/calls-never-complete.md)
 - [Running clients did not learn of new nodes](bugs/clients/clients-miss-new-nodes.md)
 - [An `Error` in a watched result failed all calls of its client](bugs/clients/error-in-watched-result.md)
+- [A change feed that was cut off never found the replaced nodes](bugs/clients/feed-keeps-initial-nodes.md)
 - [A fast reader lost the end of a large response after a half-close](bugs/clients/half-close-truncates-fast-reader.md)
 - [A node that was added after the initial nodes had gone failed every HTTP call](bugs/clients/http-after-node-replacement.md)
 - [Over HTTP, an exception of the arguments' constructor was reported as the server's defect](bugs/clients/http-argument-exception.md)
@@ -305,16 +316,23 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`--exit-when-idle` ended before an acknowledged change](bugs/feed/exit-before-an-acknowledged-change.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
 - [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
+- [A lent row of another table stopped the feed](bugs/feed/loan-of-other-table-stops-the-feed.md)
+- [An open loan expired a cursor that had missed nothing](bugs/feed/open-loan-expires-a-current-cursor.md)
 - [An outdated directory made the feed report lost history](bugs/feed/outdated-directory-reports-lost-history.md)
 - [A node that had missed a deploy ended a feed of a new table](bugs/feed/outdated-node-refuses-a-new-table.md)
+- [An owner's failure within a large commit stopped all shards' changes](bugs/feed/owner-failure-in-large-commit-stops-other-shards.md)
+- [A paused consumer could report lost history without proof](bugs/feed/paused-consumer-reports-lost-history.md)
 - [The feed read suspended and partly restored shards](bugs/feed/reads-shards-that-serve-nothing.md)
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
+- [The snapshot of an always lent partition was read and discarded repeatedly](bugs/feed/snapshot-of-always-lent-partition-stalls.md)
 - [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
+- [A withheld commit exhausted the consumer's heap](bugs/feed/withheld-commit-exhausts-consumer-heap.md)
 
 ### Loans
 
 - [The acquires of abandoned calls filled two kinds of heap](bugs/loans/abandoned-acquires-fill-heap.md)
 - [Abandoned or starving calls blocked loans between healthy shards](bugs/loans/abandoned-and-starving-waiters.md)
+- [The abandonment of a spare shard lost an acknowledged charge](bugs/loans/abandonment-before-committed-return.md)
 - [Each aborted move leaves a copy of the range's request results on the destination](bugs/loans/aborted-moves-multiply-results.md)
 - [An acknowledgement covered returns that were never applied](bugs/loans/acknowledged-unapplied-returns.md)
 - [A call whose borrowed key was a scheduled call's ID never committed](bugs/loans/call-id-key-never-commits.md)
@@ -439,10 +457,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Replication
 
 - [An arbiter that had opened on a full disk refused its checkpoint for ever](bugs/replication/arbiter-refuses-checkpoint.md)
+- [Replicas of one node loaded large entries all at once](bugs/replication/catch-up-of-large-entries.md)
 - [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
+- [Concurrent large deletions exhausted a node's heap](bugs/replication/concurrent-large-deletions.md)
 - [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
 - [A damaged `durable-end` hid the damage to a sole replica's last commit](bugs/replication/damaged-durable-end-hides-lost-commit.md)
 - [Removals and forced recoveries destroyed entries on weak evidence](bugs/replication/deletions-on-weak-evidence.md)
+- [Consumers of large entries exhausted a node's heap](bugs/replication/feed-of-large-entries.md)
 - [After a full restart, a follower without space blocks its shard](bugs/replication/full-follower-blocks-full-restart.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)

@@ -88,7 +88,7 @@ public final class FeedLoad {
         var options = new ChangeFeedOptions(selection.snapshot, selection.cursor, selection.slice, false, selection.exitWhenIdle);
         var constructor = ChangeFeed.class.getDeclaredConstructors()[0];
         constructor.setAccessible(true);
-        ChangeFeed feed = bufferBytes == 0 ? feedClient.openChangeFeed(tables, options) : (ChangeFeed) constructor.newInstance(feedClient.openEncodedChangeFeed(tables, options, bufferBytes), tables);
+        ChangeFeed feed = bufferBytes == 0 ? feedClient.openChangeFeed(tables, options) : (ChangeFeed) constructor.newInstance(feedClient.openEncodedChangeFeed(tables, options, bufferBytes, null), tables);
         return new Source() {
             public Page readPage() {
                 ChangePage page = feed.readPage(Duration.ofMillis(300));

@@ -4,6 +4,7 @@ import static io.hotshard.testkit.RequestIdentityTest.assertError;
 import static io.hotshard.testkit.TallyApplication.ADD_RAW_ENTRY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
@@ -33,22 +34,29 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard's part of the lookup of results from before an upgrade. The test stands in for the node's part. */
+@ParameterizedClass(name = "clusterVersion={0}")
+@ValueSource(ints = {ClusterVersions.V2, ClusterVersions.V3})
 final class LegacyLookupScenarioTest extends LegacyResults {
     private static final Result<Tally> LEGACY_RESULT = Result.ok(new Tally(TallyCluster.ENTRY_ID, 5, 1, 77));
     private static final Catalog DECLARED =
             new Catalog(TallyApplication.withHome(Entry::entryId), 1, FunctionMonitor.NONE);
 
-    /** From cluster version 3, no new result could stand in for a legacy one, since each has a tag. */
-    @AutoClose
-    private final TallyCluster cluster =
-            new TallyCluster(new Catalog(TallyApplication.withHome(Entry::entryId)), ClusterVersions.V2);
+    private final int clusterVersion;
 
-    private RequestId requestId = cluster.createRequestId();
+    @AutoClose
+    private final TallyCluster cluster;
+
+    private RequestId requestId;
     private final Queue<Consumer<byte[]>> pendingLookups = new ArrayDeque<>();
 
-    LegacyLookupScenarioTest() {
+    LegacyLookupScenarioTest(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        cluster = new TallyCluster(new Catalog(TallyApplication.withHome(Entry::entryId)), clusterVersion);
+        requestId = cluster.createRequestId();
         setLastIdMs(requestId.getTimestampMs());
     }
 
@@ -168,6 +176,9 @@ final class LegacyLookupScenarioTest extends LegacyResults {
     /** The node's lookup reaches the partition in which the retry is waiting for it. */
     @Test
     void reportsConflictWithLegacyResultOnlyAfterTheLookup() {
+        assumeTrue(
+                clusterVersion < ClusterVersions.V3,
+                "each new result has a tag, so none can stand in for a legacy one");
         Result<Tally> storedResult = cluster.addEntry(5, requestId).requireResult();
         upgradeTo(DECLARED);
         assertEquals(storedResult, cluster.addEntry(5, requestId).requireResult());
