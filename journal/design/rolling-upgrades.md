@@ -62,7 +62,7 @@ Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, whi
 Other changes need no version, because 0.4.0 ignores them or never gets them:
 
 - The frame `TOKEN_LIST` goes only to a peer whose `HELLO` supports version 3, so revocation holds between upgraded nodes before finalization.
-- A forwarding client's `HELLO`, the feed's requests, an import's call and result, and an archive's catalog have trailing fields. A node's status has optional ones.
+- A forwarding client's `HELLO`, the feed's requests, and an archive's catalog have trailing fields. A node's status has optional ones.
 - An archive has the objects `damaged/*` and `cluster-id`, and a backup the attachment `paused-functions.txt`.
 - The version of a setting can skip ahead.
 

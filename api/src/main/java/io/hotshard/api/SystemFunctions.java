@@ -45,36 +45,21 @@ public final class SystemFunctions {
      * Rows to write in their order. The home partition is that of the first. A batch without rows only advances the shard's IDs.
      *
      * @param rows {@code { partitionId:signedVar firstKey:signedVar secondKey:signedVar length:var value }*}
-     * @param minLastId one of the shard's {@link FutureIds}, above which it continues; or null
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record RowBatch(
-            long homeId,
-            int tableId,
-            ConflictPolicy onConflict,
-            byte[] rows,
-            @Nullable Long minLastId) {
-        public RowBatch(long homeId, int tableId, ConflictPolicy onConflict, byte[] rows) {
-            this(homeId, tableId, onConflict, rows, null);
-        }
-    }
-
-    /** The IDs above lastId, through maxId, which a cluster whose clocks were ahead can have issued. */
-    public record FutureIds(long lastId, long maxId) {}
+    public record RowBatch(long homeId, int tableId, ConflictPolicy onConflict, byte[] rows) {}
 
     /**
      * What a call has done with the rows of its batch.
      *
      * @param deferredIndexes the rows that are on loan or on another shard, and must be sent again. The first row is never one.
      * @param conflict the row before which the call has stopped, or null
-     * @param futureIds null if the leader runs release 0.4.0
      */
     @SuppressWarnings("ArrayRecordComponent")
     public record ImportResult(
             RowCounts counts,
             int[] deferredIndexes,
-            @Nullable Conflict conflict,
-            @Nullable FutureIds futureIds) {}
+            @Nullable Conflict conflict) {}
 
     /** isCollision is true if the stored row has another key with the same digests. */
     public record Conflict(int rowIndex, boolean isCollision) {}

@@ -120,16 +120,16 @@ final class ExactImportTest {
         }
     }
 
+    /** Two clusters that imported the same keys would otherwise continue at the same ID. */
     @Test
-    void continuesAboveIdsOfAClusterWhoseClocksWereAhead() throws Exception {
-        long futureId = callPay(1, 1) + Duration.ofDays(1).toMillis() * 4096;
-        long unrelatedKey = 1L << 52;
+    void continuesAtItsClockAfterKeysThatAreNoIds() throws Exception {
+        long unrelatedKey = callPay(1, 1) + Duration.ofDays(100).toMillis() * 4096;
 
-        importPayments(1, List.of(futureId, unrelatedKey, Long.MAX_VALUE));
+        importPayments(1, List.of(unrelatedKey, Long.MAX_VALUE));
 
         for (long homeId = 0; homeId < 12; homeId++) {
             long nextId = callPay(homeId, 1);
-            assertTrue(futureId < nextId && nextId < unrelatedKey, "homeId=" + homeId + ", nextId=" + nextId);
+            assertTrue(nextId < unrelatedKey, "homeId=" + homeId + ", nextId=" + nextId);
         }
     }
 

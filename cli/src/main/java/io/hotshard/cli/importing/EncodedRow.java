@@ -9,9 +9,9 @@ import io.hotshard.api.codec.RowCodec;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.Arrays;
 
-/** A row of the input. bytes is its part of a {@link RowBatch}, and keys has the integers of its partition ID and its keys. */
+/** A row of the input. bytes is its part of a {@link RowBatch}. */
 @SuppressWarnings("ArrayRecordComponent")
-record EncodedRow(long lineNumber, long partitionHash, long[] keys, byte[] bytes) {
+record EncodedRow(long lineNumber, long partitionHash, byte[] bytes) {
     /** Runs the row's constructor, so that no function later fails to read it. buffer is scratch space. */
     static <R extends Record> EncodedRow encodeRow(Table<R> table, long lineNumber, byte[] json, ByteWriter buffer) {
         try {
@@ -24,13 +24,13 @@ record EncodedRow(long lineNumber, long partitionHash, long[] keys, byte[] bytes
                 throw new IllegalArgumentException(
                         "the row has " + valueLength + " bytes; the limit is " + Limits.MAX_ROW_BYTES);
             }
-            long[] keys = {codec.getPartitionId(row), codec.getFirstKey(row), codec.getSecondKey(row)};
-            for (long key : keys) {
-                buffer.writeSignedVarLong(key);
-            }
+            long partitionId = codec.getPartitionId(row);
+            buffer.writeSignedVarLong(partitionId);
+            buffer.writeSignedVarLong(codec.getFirstKey(row));
+            buffer.writeSignedVarLong(codec.getSecondKey(row));
             buffer.writeSizedBytes(buffer.getArray(), 0, valueLength);
             byte[] bytes = Arrays.copyOfRange(buffer.getArray(), valueLength, buffer.getLength());
-            return new EncodedRow(lineNumber, table.getPartitionKind().hashPartition(keys[0]), keys, bytes);
+            return new EncodedRow(lineNumber, table.getPartitionKind().hashPartition(partitionId), bytes);
         } catch (HotshardException | IllegalArgumentException e) {
             throw new LineException(lineNumber, String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {

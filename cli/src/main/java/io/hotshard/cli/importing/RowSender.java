@@ -1,5 +1,6 @@
 package io.hotshard.cli.importing;
 
+import io.hotshard.api.Result;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.SystemFunctions.Conflict;
 import io.hotshard.api.SystemFunctions.ConflictPolicy;
@@ -10,12 +11,14 @@ import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,27 @@ final class RowSender {
         this.table = table;
         this.onConflict = onConflict;
         this.initialRanges = client.getDirectory().getRangeMap();
+    }
+
+    /**
+     * Blocks until every shard has executed a call without rows, which advances its transaction IDs past those of other clusters.
+     * An ID of any shard can become the key of a row in the table.
+     */
+    void advanceTransactionIds() {
+        Map<Integer, CompletableFuture<?>> callsByShardId = new HashMap<>();
+        for (ShardRange range : initialRanges.getRanges()) {
+            callsByShardId.computeIfAbsent(range.shardId(), _ -> sendRows(range.firstHash(), new byte[0]));
+        }
+        try {
+            callsByShardId.values().forEach(CompletableFuture::join);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private CompletableFuture<Result<ImportResult>> sendRows(long homeHash, byte[] rows) {
+        long homeId = SystemFunctions.HOME_KIND.getPartitionId(homeHash);
+        return client.callAsync(SystemFunctions.IMPORT_ROWS, new RowBatch(homeId, table.getId(), onConflict, rows));
     }
 
     int selectQueueId(EncodedRow row) {
@@ -104,10 +128,7 @@ final class RowSender {
         }
         queue.hasPendingCall = true;
         pendingCallCount++;
-        long homeId = SystemFunctions.HOME_KIND.getPartitionId(rows.getFirst().partitionHash());
-        var _ = client.callAsync(
-                        SystemFunctions.IMPORT_ROWS,
-                        new RowBatch(homeId, table.getId(), onConflict, bytes.toByteArray()))
+        var _ = sendRows(rows.getFirst().partitionHash(), bytes.toByteArray())
                 .whenCompleteAsync(
                         (result, error) -> endCall(queue, rows, error == null ? result.getValue() : null, error),
                         Thread::startVirtualThread);

@@ -28,11 +28,9 @@ public final class TableImport {
 
     private final Table<?> table;
     private final RowSender sender;
-    private final IdAdvancer ids;
 
     public TableImport(HotshardClient client, Table<?> table, ConflictPolicy onConflict) {
         this.table = table;
-        this.ids = new IdAdvancer(client, table);
         this.sender = new RowSender(client, table, onConflict);
     }
 
@@ -43,7 +41,7 @@ public final class TableImport {
 
     /** Blocks until all rows are committed. For an invalid line, it throws {@link LineException} once all earlier rows are. */
     public void importRows(RowSource source) throws IOException, InterruptedException {
-        ids.skipPastIds();
+        sender.advanceTransactionIds();
         Queue<CompletableFuture<EncodedChunk>> pendingChunks = new ArrayDeque<>();
         try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
             boolean hasMoreInput = true;
@@ -91,7 +89,6 @@ public final class TableImport {
     }
 
     private void sendChunk(EncodedChunk chunk) throws InterruptedException {
-        ids.skipKeys(chunk.rowsByQueueId().values());
         sender.addRows(chunk.rowsByQueueId());
         if (chunk.error() != null) {
             sender.awaitCalls();

@@ -4,7 +4,6 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.rows.RowStore;
-import java.time.Duration;
 import java.time.Instant;
 
 /**
@@ -23,9 +22,6 @@ final class IdCounter {
 
     /** What an executor can allocate in a second, and so after its last report to a witness. */
     private static final long MAX_UNREPORTED_ID_COUNT = 1000 * MAX_IDS_PER_MILLI;
-
-    /** How far the clocks of an import's source can have been ahead. A larger key is no ID, and must not use up the epoch. */
-    private static final long MAX_IMPORTED_LEAD_MS = Duration.ofDays(366).toMillis();
 
     /**
      * The row at {@link MetadataRows#ID_ORIGIN_KEY}. That of system schema 2 has only the first field, and that of schema 3 two.
@@ -135,12 +131,6 @@ final class IdCounter {
      */
     void skipIdsOfOtherClusters() {
         raiseLastId(IdEpochs.createId(getEpoch(), computeClockCounter()));
-    }
-
-    /** Returns the greatest key that an import treats as an ID of a cluster whose clocks were ahead. */
-    long getMaxImportedId() {
-        long maxCounter = computeClockCounter() + MAX_IMPORTED_LEAD_MS * MAX_IDS_PER_MILLI;
-        return IdEpochs.createId(getEpoch(), Math.min(maxCounter, MAX_CLOCK_COUNTER));
     }
 
     /** Continues above every ID that a lost history can have allocated in the epoch of lostId. */

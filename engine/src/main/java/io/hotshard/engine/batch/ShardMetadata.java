@@ -312,11 +312,6 @@ public final class ShardMetadata {
         ids.skipIdsOfOtherClusters();
     }
 
-    /** See {@link IdCounter#getMaxImportedId}. */
-    public long getMaxImportedId() {
-        return ids.getMaxImportedId();
-    }
-
     /** Continues in a later epoch than that of lostId, which is the last ID of a lost history that another node knows. */
     public void skipLostIds(long lostId) {
         ids.skipLostIds(lostId);

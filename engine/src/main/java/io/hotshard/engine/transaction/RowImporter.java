@@ -3,7 +3,6 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.SystemFunctions.Conflict;
 import io.hotshard.api.SystemFunctions.ConflictPolicy;
-import io.hotshard.api.SystemFunctions.FutureIds;
 import io.hotshard.api.SystemFunctions.ImportResult;
 import io.hotshard.api.SystemFunctions.RowBatch;
 import io.hotshard.api.SystemFunctions.RowCounts;
@@ -43,9 +42,6 @@ final class RowImporter {
 
     ImportResult importRows() {
         metadata.skipIdsOfOtherClusters();
-        if (batch.minLastId() != null) {
-            metadata.raiseLastId(Math.min(batch.minLastId(), metadata.getMaxImportedId()));
-        }
         ByteReader rows = new ByteReader(batch.rows());
         Conflict conflict = null;
         for (int index = 0; rows.hasRemaining() && conflict == null && !transaction.hasMissingRows(); index++) {
@@ -63,8 +59,7 @@ final class RowImporter {
         return new ImportResult(
                 new RowCounts(insertedCount, replacedCount, identicalCount, skippedCount),
                 deferredIndexes.build().toArray(),
-                conflict,
-                new FutureIds(metadata.getLastId(), metadata.getMaxImportedId()));
+                conflict);
     }
 
     private @Nullable Conflict importRow(int index, long partitionId, long firstKey, long secondKey) {
