@@ -5,9 +5,11 @@ import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.server.ForwardingClients;
 import io.hotshard.server.OperatorRoutes;
+import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.backup.BackupRoute;
 import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.Credentials;
@@ -21,6 +23,7 @@ import io.hotshard.server.http.FrontEndSchemas;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
+import io.hotshard.server.node.InjectedFaults;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
 import io.hotshard.transport.relay.RelayRouter;
@@ -165,7 +168,25 @@ final class ScratchCluster implements AutoCloseable {
 
     /** Delays each disk task by delayMs, for the next durationMs. */
     void delayDisks(long delayMs, long durationMs) {
-        nodes.forEach(running -> running.node().getInjectedFaults().startSlowDisk(delayMs, durationMs));
+        listInjectedFaults().forEach(faults -> faults.startSlowDisk(delayMs, durationMs));
+    }
+
+    /** Returns those of the running nodes. */
+    List<InjectedFaults> listInjectedFaults() {
+        return nodes.stream().map(running -> running.node().getInjectedFaults()).toList();
+    }
+
+    /** Returns whether the running nodes have opened all their replicas, and each counts toward a majority. */
+    boolean areAllReplicasVerified() {
+        // A node that has just started may not know its replicas yet.
+        ClusterState state = nodes.element().node().getClusterState();
+        return nodes.stream().allMatch(running -> {
+            NodeStatus status = running.node().collectStatus().join();
+            return state.getShardsWithMember(status.nodeId()).stream()
+                    .allMatch(shard -> status.findShard(shard.shardId())
+                            .filter(shardStatus -> shardStatus.replica().verified())
+                            .isPresent());
+        });
     }
 
     boolean hasArbiter() {

@@ -230,12 +230,13 @@ final class WarmUp {
         runBurstsUntil(clients, () -> command.isCompletedExceptionally() || cluster.hasIsolatedPartition());
     }
 
-    /** Runs light bursts until the controller has made isDone true, or for at most PLACEMENT_TIMEOUT_NS. */
+    /** Runs light bursts until the controller has made isDone true. None starts after PLACEMENT_TIMEOUT_NS. */
     private void runBurstsUntil(WarmUpClients clients, BooleanSupplier isDone) {
         long deadlineNs = System.nanoTime() + PLACEMENT_TIMEOUT_NS;
+        BooleanSupplier isBeforeDeadline = () -> System.nanoTime() - deadlineNs < 0;
         boolean canContinue = true;
-        while (canContinue && !isDone.getAsBoolean() && System.nanoTime() - deadlineNs < 0) {
-            canContinue = runLightBursts(clients);
+        while (canContinue && !isDone.getAsBoolean()) {
+            canContinue = runLightBurstsWhile(clients, isBeforeDeadline);
         }
     }
 
@@ -261,17 +262,25 @@ final class WarmUp {
         waitForBurst(results);
     }
 
-    /** An arbiter joins two seconds after a leader's loss, while the successor still drains its backlog. */
-    private void replaceNodeWithArbiter(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+    /**
+     * An arbiter joins two seconds after a leader's loss, while the successor still drains its backlog. Returns false, and
+     * stops no node, while a restarted replica is unverified: its shard would have no quorum until the stopped node returns.
+     */
+    boolean replaceNodeWithArbiter(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+        if (!cluster.areAllReplicasVerified()) {
+            return false;
+        }
         cluster.stopNextNode();
         runBurstsUntil(clients, cluster::hasArbiter);
-        runLightBursts(clients);
+        runLightBurstsWhile(clients, cluster::hasArbiter);
         cluster.startStoppedNode();
         runBurstsUntil(clients, () -> !cluster.hasArbiter());
+        return true;
     }
 
     private void runUntilCompiled(ScratchCluster cluster, WarmUpClients clients) throws IOException {
         int failoverCount = 0;
+        boolean hasReplacedNode = false;
         for (int cycle = 0; runLightBursts(clients); cycle++) {
             if (cycle < SLOW_DISK_BURST_COUNT) {
                 cluster.delayDisks(SLOW_DISK_DELAY_MS, SLOW_DISK_DURATION_MS);
@@ -281,9 +290,9 @@ final class WarmUp {
             if (failoverCount < RELAYED_FAILOVER_COUNT && cluster.isRelaying()) {
                 failoverCount++;
                 failOverWithBacklog(cluster, clients, 0);
-                if (failoverCount == RELAYED_FAILOVER_COUNT) {
-                    replaceNodeWithArbiter(cluster, clients);
-                }
+            }
+            if (failoverCount == RELAYED_FAILOVER_COUNT && !hasReplacedNode) {
+                hasReplacedNode = replaceNodeWithArbiter(cluster, clients);
             }
             waitForBurst(clients.submitRounds(HEAVY_BURST_ROUND_COUNT, 0));
             long callCount = resultCount + clients.getResultCount();
@@ -295,8 +304,16 @@ final class WarmUp {
 
     /** Returns whether another burst may follow. The first is round 0, which creates the data that the others use. */
     private boolean runLightBursts(WarmUpClients clients) {
-        for (int index = 0; index < LIGHT_BURST_ROUND_COUNTS.length && canContinue(clients); index++) {
-            waitForBurst(clients.submitRounds(LIGHT_BURST_ROUND_COUNTS[index], 0));
+        return runLightBurstsWhile(clients, () -> true);
+    }
+
+    /** Checks condition before each burst, since one can last for the calls' timeout. Returns whether another may follow. */
+    private boolean runLightBurstsWhile(WarmUpClients clients, BooleanSupplier condition) {
+        for (int roundCount : LIGHT_BURST_ROUND_COUNTS) {
+            if (!canContinue(clients) || !condition.getAsBoolean()) {
+                return false;
+            }
+            waitForBurst(clients.submitRounds(roundCount, 0));
         }
         return canContinue(clients);
     }

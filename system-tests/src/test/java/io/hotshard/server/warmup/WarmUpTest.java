@@ -169,6 +169,41 @@ final class WarmUpTest {
         }
     }
 
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.MINUTES)
+    void stopsNoNodeForArbiterWhileRestartedNodeIsUnverified(@TempDir Path directory) throws Exception {
+        Application application = new TicketingApplication();
+        Catalog catalog = new Catalog(application);
+        NodeConfig config = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of())
+                .getNodeDirectory(0)
+                .readConfig();
+        WarmUp warmUp = new WarmUp(config, new LoadedApplication(application, catalog), null);
+        try (ScratchCluster cluster =
+                new ScratchCluster(directory.resolve("scratch"), catalog, ScratchCluster.Layout.RELAYED, 1, null)) {
+            cluster.startNodes();
+            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application::createWarmUpCalls)) {
+                waitUntilVerified(cluster);
+                cluster.stopNextNode();
+                // No leader can register the restarted node's process during the partition.
+                cluster.listInjectedFaults().forEach(faults -> faults.startPartition(TimeUnit.HOURS.toMillis(1)));
+                cluster.startStoppedNode();
+                assertFalse(warmUp.replaceNodeWithArbiter(cluster, clients));
+
+                cluster.listInjectedFaults().forEach(faults -> faults.startPartition(0));
+                while (!warmUp.replaceNodeWithArbiter(cluster, clients)) {
+                    waitUntilVerified(cluster);
+                }
+                assertTrue(clients.getResultCount() > 0);
+            }
+        }
+    }
+
+    private static void waitUntilVerified(ScratchCluster cluster) throws InterruptedException {
+        while (!cluster.areAllReplicasVerified()) {
+            Thread.sleep(200);
+        }
+    }
+
     /** Returns an application that has no warm-up calls, and adds its version to warmedVersions when asked for them. */
     private static LoadedApplication createVersion(long version, List<Long> warmedVersions) {
         Application application = new FiniteApplication() {
