@@ -232,12 +232,17 @@ final class WarmUp {
 
     /** Runs light bursts until the controller has made isDone true. None starts after PLACEMENT_TIMEOUT_NS. */
     private void runBurstsUntil(WarmUpClients clients, BooleanSupplier isDone) {
-        long deadlineNs = System.nanoTime() + PLACEMENT_TIMEOUT_NS;
-        BooleanSupplier isBeforeDeadline = () -> System.nanoTime() - deadlineNs < 0;
+        BooleanSupplier isBeforeDeadline = createDeadlineCheck();
         boolean canContinue = true;
         while (canContinue && !isDone.getAsBoolean()) {
             canContinue = runLightBurstsWhile(clients, isBeforeDeadline);
         }
+    }
+
+    /** Returns a condition that holds for the next PLACEMENT_TIMEOUT_NS. */
+    private static BooleanSupplier createDeadlineCheck() {
+        long deadlineNs = System.nanoTime() + PLACEMENT_TIMEOUT_NS;
+        return () -> System.nanoTime() - deadlineNs < 0;
     }
 
     private void sendBackupRequests(ScratchCluster cluster) {
@@ -272,7 +277,7 @@ final class WarmUp {
         }
         cluster.stopNextNode();
         runBurstsUntil(clients, cluster::hasArbiter);
-        runLightBurstsWhile(clients, cluster::hasArbiter);
+        runLightBurstsWhile(clients, createDeadlineCheck());
         cluster.startStoppedNode();
         runBurstsUntil(clients, () -> !cluster.hasArbiter());
         return true;
