@@ -8,6 +8,7 @@ import io.hotshard.client.core.ChangeConsumer.EncodedPage;
 import io.hotshard.client.core.Subscription;
 import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.SystemClock;
+import io.hotshard.protocol.MemoryLease;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
     private final NettyConnector connector;
     private final ChangeConsumer consumer;
     private final Consumer<EncodedChangeFeed> onClosed;
+    private final NodeSourcePoller nodeSourcePoller;
 
     /** Completes with the error that every later method throws. */
     private final CompletableFuture<RuntimeException> termination = new CompletableFuture<>();
@@ -45,6 +47,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
             ClusterFile cluster,
             Map<Integer, String> seedAddresses,
             Subscription subscription,
+            @Nullable MemoryLease pageLease,
             EventLoop eventLoop,
             LongSupplier tokenListVersion,
             Consumer<EncodedChangeFeed> onClosed) {
@@ -64,10 +67,14 @@ public final class EncodedChangeFeed implements AutoCloseable {
                 connector,
                 SystemClock.INSTANCE,
                 new SplittableRandom());
+        consumer.setPageLease(pageLease);
+        this.nodeSourcePoller =
+                new NodeSourcePoller(cluster.nodeSource(), eventLoop, () -> !consumer.hasConnection(), this::addSeeds);
     }
 
-    /** See {@link ChangeFeed#readPage}. */
+    /** See {@link ChangeFeed#readPage}. It releases the lease of the previous page. */
     public EncodedPage readPage(Duration timeout) {
+        runUnlessShutDown(consumer::releaseTakenPage);
         return runAfterWait(consumer::hasPage, timeout, consumer::takePage);
     }
 
@@ -132,6 +139,15 @@ public final class EncodedChangeFeed implements AutoCloseable {
         return value;
     }
 
+    private CompletableFuture<?> addSeeds(Map<Integer, String> addressesByNodeId) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    consumer.addSeeds(addressesByNodeId);
+                    pollConsumer();
+                },
+                eventLoop);
+    }
+
     private void pollConsumer() {
         if (timer != null) {
             timer.cancel(false);
@@ -161,6 +177,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
 
     private void terminateFeed(RuntimeException error) {
         if (termination.complete(error)) {
+            nodeSourcePoller.stopPolling();
             awaitedResult.completeExceptionally(error);
             runUnlessShutDown(this::pollConsumer);
             onClosed.accept(this);

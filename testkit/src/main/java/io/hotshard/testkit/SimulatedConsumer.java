@@ -8,14 +8,18 @@ import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.FeedCursor;
 import io.hotshard.client.core.Subscription;
 import io.hotshard.engine.key.RowKey;
+import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SnapshotKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the production consumer of the change feed, and stores each page atomically with its cursor. */
 final class SimulatedConsumer {
-    /** value is null for a DELETE. */
-    record RowChange(ChangeType type, RowKey key, @Nullable ByteBuffer value, long commitId) {}
+    /**
+     * A stored change.
+     *
+     * @param value null for a DELETE
+     * @param followsFinalization whether any node had cluster version 3 when the change was stored
+     */
+    record RowChange(
+            ChangeType type, RowKey key, @Nullable ByteBuffer value, long commitId, boolean followsFinalization) {}
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -43,6 +53,10 @@ final class SimulatedConsumer {
     private final NavigableMap<Long, Integer> snapshotChangeCountsByHash = new TreeMap<>();
 
     private final List<ShardRange> resetRanges = new ArrayList<>();
+
+    /** The highest commit ID through which the consumer has passed each range's log without loan updates. */
+    private final Map<ShardRange, Long> lastIdsWithoutLoansByRange = new HashMap<>();
+
     private final BitSet tableIds = new BitSet();
     private final BitSet omittedTableIds = new BitSet();
     private final PollTimer pollTimer;
@@ -50,6 +64,7 @@ final class SimulatedConsumer {
     private @Nullable String cursor;
     private UUID clusterId = new UUID(1, 1);
     private boolean hasEnded;
+    private long pauseEndNs = Long.MIN_VALUE;
     private @Nullable ByteWriter partialPage;
     private int partialPageCount;
     private Consumer<byte[]> chunkListener = _ -> {};
@@ -59,8 +74,7 @@ final class SimulatedConsumer {
         this.random = random;
         this.slice = slice;
         this.snapshot = snapshot;
-        this.pollTimer = new PollTimer(
-                cluster.getEvents(), random, Runnable::run, () -> consumer == null ? Long.MAX_VALUE : consumer.poll());
+        this.pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, this::pollConsumer);
     }
 
     void setClusterId(UUID newClusterId) {
@@ -93,12 +107,20 @@ final class SimulatedConsumer {
                 "token",
                 new Subscription((BitSet) tableIds.clone(), slice, cursor, snapshot, reset, exitWhenIdle, bufferBytes),
                 SimulatedClient.createConnector(
-                        cluster.getNetwork(), cluster.getClientEndpoints().getLast(), pollTimer::requestPoll),
+                        cluster.getNetwork(),
+                        cluster.getClientEndpoints().getLast(),
+                        this::recordFrame,
+                        pollTimer::requestPoll),
                 cluster.getEvents(),
                 random);
         hasEnded = false;
         partialPage = null;
         pollTimer.requestPoll();
+    }
+
+    /** Lets the consumer send nothing for durationMs. */
+    void pauseProcess(long durationMs) {
+        pauseEndNs = cluster.getEvents().getMonotonicNs() + durationMs * EventQueue.MS;
     }
 
     void stopProcess() {
@@ -116,6 +138,7 @@ final class SimulatedConsumer {
         ChangeConsumer.EncodedPage page = consumer.takePage();
         pollTimer.requestPoll();
         List<byte[]> chunks = page.chunks();
+        partialPage = page.discardsParts() ? null : partialPage;
         if (page.isPartial() || partialPage != null) {
             partialPage = Objects.requireNonNullElseGet(partialPage, ByteWriter::new);
             chunks.forEach(partialPage::writeBytes);
@@ -151,6 +174,11 @@ final class SimulatedConsumer {
         return partialPageCount;
     }
 
+    /** Returns whether the consumer has received changes of a page whose end is outstanding. */
+    boolean hasPartialPage() {
+        return partialPage != null && partialPage.getLength() > 0;
+    }
+
     String describeWait() {
         return Objects.requireNonNull(consumer).describeWait();
     }
@@ -166,6 +194,12 @@ final class SimulatedConsumer {
 
     boolean wasReset(long partitionHash) {
         return resetRanges.stream().anyMatch(range -> range.containsHash(partitionHash));
+    }
+
+    /** Returns whether the consumer has read the partition's log through commitId from a node below cluster version 3. */
+    boolean hasReadWithoutLoans(long partitionHash, long commitId) {
+        return lastIdsWithoutLoansByRange.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().containsHash(partitionHash) && entry.getValue() >= commitId);
     }
 
     /** Applies all changes to rows. */
@@ -213,6 +247,31 @@ final class SimulatedConsumer {
         }
     }
 
+    private long pollConsumer() {
+        if (consumer == null) {
+            return Long.MAX_VALUE;
+        }
+        return cluster.getEvents().getMonotonicNs() < pauseEndNs ? pauseEndNs : consumer.poll();
+    }
+
+    private void recordFrame(byte[] frame) {
+        if (cluster.getInitialClusterVersion() >= ClusterVersions.V3 || Frames.getType(frame) != FrameType.CHANGES) {
+            return;
+        }
+        ChangeMessage reply = ChangeMessage.decodeFrame(frame);
+        if (reply instanceof ChangeMessage.Page page && page.loanUpdates() == null) {
+            page.ranges()
+                    .forEach(range -> lastIdsWithoutLoansByRange.merge(
+                            range.range(), range.position().lastId(), Math::max));
+        } else if (reply instanceof ChangeMessage.Present present && present.replayStart() == null) {
+            // Below version 3, the loans that began during the leader's wait are not replayed.
+            present.claims().stream()
+                    .filter(range -> range.shardId() == Frames.getShardId(frame))
+                    .forEach(range -> lastIdsWithoutLoansByRange.merge(
+                            range, present.position().lastId(), Math::max));
+        }
+    }
+
     private void recordCompleteSnapshots(FeedCursor pageCursor) {
         for (RangeCursor range : pageCursor.ranges()) {
             SnapshotKey key = range.snapshotKey();
@@ -250,7 +309,7 @@ final class SimulatedConsumer {
         }
     }
 
-    private static RowChange decodeChange(ChangeReader reader) {
+    private RowChange decodeChange(ChangeReader reader) {
         ByteReader value = reader.getValue();
         return new RowChange(
                 reader.getType(),
@@ -258,6 +317,7 @@ final class SimulatedConsumer {
                 reader.getType() == ChangeType.DELETE
                         ? null
                         : ByteBuffer.wrap(value.readBytes(value.getRemainingBytes())),
-                reader.getCommitId());
+                reader.getCommitId(),
+                cluster.getNodes().stream().anyMatch(node -> node.getClusterVersion() >= ClusterVersions.V3));
     }
 }

@@ -9,6 +9,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.MemoryLease;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.RelayFrame;
@@ -42,8 +43,10 @@ public final class ChangeConsumer {
      *
      * @param isPartial whether chunks end within a commit that is too large to buffer. They then belong to the next page, and
      *     cursor is that of the previous one.
+     * @param discardsParts whether the reader must discard the partial pages before this one, whose changes arrive again
      */
-    public record EncodedPage(List<byte[]> chunks, String cursor, boolean isLast, boolean isPartial) {}
+    public record EncodedPage(
+            List<byte[]> chunks, String cursor, boolean isLast, boolean isPartial, boolean discardsParts) {}
 
     // Together these allow 2,000 requests a second.
     private static final long INTERVAL_NS_PER_SHARD = TimeUnit.SECONDS.toNanos(1) / 1_500;
@@ -55,7 +58,7 @@ public final class ChangeConsumer {
     /** How long the start waits for a shard to check its part of the cursor. */
     private static final long CHECK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** The limit on withheld changes, as a multiple of the buffer. */
+    /** The limit on withheld changes, as a multiple of the buffer. A withheld snapshot pauses there, and doubles the limit. */
     private static final int WITHHELD_BUFFER_COUNT = 4;
 
     /** Longer than an election, which needs no operator's attention. */
@@ -77,6 +80,7 @@ public final class ChangeConsumer {
     private final Map<Integer, ShardFeed> shardsById = new LinkedHashMap<>();
 
     private final Set<ShardFeed> shardsWithLargeRequest = new HashSet<>();
+    private final LargePageAdmission largePages = new LargePageAdmission();
 
     /** The unlocated ranges whose shard the directory must name. */
     private final List<RangeCursor> unroutedCursors = new ArrayList<>();
@@ -89,6 +93,11 @@ public final class ChangeConsumer {
 
     /** Whether the next whole page has an oversized commit. Other shards then wait, or their own could postpone it forever. */
     private boolean hasOversizedPage;
+
+    /** Whether the reader has taken changes that follow startCursor. */
+    private boolean hasTakenParts;
+
+    private boolean discardsParts;
 
     private long nextLargeRequestNs = Long.MIN_VALUE;
     private @Nullable HotshardException failure;
@@ -122,12 +131,17 @@ public final class ChangeConsumer {
                 0,
                 cursor.replayStarts().isEmpty() ? subscription.tableIds() : cursor.loanTableIds(),
                 cursor.getSlice());
-        if (cursor.isOfAnotherCluster(this.clusterId)) {
-            failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
-        } else {
-            cursor.ranges().forEach(this::addCursor);
-            shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
-        }
+        loadCursor(cursor);
+    }
+
+    /** Charges large pages to lease, until {@link #releaseTakenPage}. It must precede the first poll. */
+    public void setPageLease(@Nullable MemoryLease lease) {
+        largePages.setLease(lease);
+    }
+
+    /** Reports that the reader has dropped all pages that it has taken. */
+    public void releaseTakenPage() {
+        largePages.releaseTakenPage(clock.getMonotonicNs());
     }
 
     /** Sends requests and times them out. Returns the monotonic time by which to call it again. */
@@ -136,6 +150,7 @@ public final class ChangeConsumer {
             return Long.MAX_VALUE;
         }
         long nowNs = clock.getMonotonicNs();
+        restartIfCommitHasStalled(nowNs);
         pool.poll(nowNs);
         Directory directory = pool.getDirectory();
         long wakeTimeNs = Long.MAX_VALUE;
@@ -160,9 +175,9 @@ public final class ChangeConsumer {
                                 || shardsById.values().stream().allMatch(ShardFeed::hasAnswered)));
     }
 
-    /** Returns whether {@link #takePage} would return changes, return the last page, or throw. */
+    /** Returns whether {@link #takePage} would return or discard changes, return the last page, or throw. */
     public boolean hasPage() {
-        return !chunks.isEmpty() || failure != null || hasEnded();
+        return !chunks.isEmpty() || discardsParts || failure != null || hasEnded();
     }
 
     /** Returns the error that has ended the feed, or null. The buffered changes precede it. */
@@ -179,9 +194,12 @@ public final class ChangeConsumer {
         routeCursors(Objects.requireNonNull(pool.getDirectory()));
         startCursor = isPartial ? Objects.requireNonNull(startCursor) : formatCursor();
         hasOversizedPage = isPartial;
-        EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial);
+        EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial, discardsParts);
+        hasTakenParts = isPartial && (hasTakenParts || !chunks.isEmpty());
+        discardsParts = false;
         chunks = new ArrayList<>();
         bufferedBytes = 0;
+        largePages.markPageTaken();
         return page;
     }
 
@@ -194,6 +212,15 @@ public final class ChangeConsumer {
                         .max()
                         .orElse(Long.MAX_VALUE)
                 <= maxStartNs;
+    }
+
+    public boolean hasConnection() {
+        return pool.getNodes().stream().anyMatch(NodeConnection::isReady);
+    }
+
+    /** Adds nodes that the directory may not list yet. */
+    public void addSeeds(Map<Integer, String> addressesByNodeId) {
+        pool.addSeeds(addressesByNodeId);
     }
 
     /** Explains why the consumer has not started, or makes no progress. */
@@ -209,6 +236,38 @@ public final class ChangeConsumer {
         failure = new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the change feed is closed");
         chunks.clear();
         List.copyOf(pool.getNodes()).forEach(node -> node.closeConnection("the change feed is closed"));
+    }
+
+    private void loadCursor(FeedCursor cursor) {
+        if (cursor.isOfAnotherCluster(clusterId)) {
+            failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
+        } else {
+            cursor.ranges().forEach(this::addCursor);
+            shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
+        }
+    }
+
+    /** No cursor can follow a part of a commit, so a shard that fails within one would stop all others. */
+    private void restartIfCommitHasStalled(long nowNs) {
+        if (!hasOversizedPage
+                || shardsById.values().stream()
+                        .noneMatch(shard -> shard.assembler.hasOversizedCommit()
+                                && shard.getFailureStartNs() <= nowNs - MIN_STALL_NS)) {
+            return;
+        }
+        shardsById.keySet().forEach(shardId -> largePages.endRequest(shardId, nowNs));
+        shardsById.clear();
+        shardsWithLargeRequest.clear();
+        unroutedCursors.clear();
+        // A late reply could have the ID of a new request.
+        List.copyOf(pool.getNodes())
+                .forEach(node -> node.closeConnection("the change feed restarts from its last cursor"));
+        chunks.clear();
+        bufferedBytes = 0;
+        hasOversizedPage = false;
+        discardsParts |= hasTakenParts;
+        hasTakenParts = false;
+        loadCursor(FeedCursor.parseText(Objects.requireNonNull(startCursor)));
     }
 
     private String formatCursor() {
@@ -278,6 +337,7 @@ public final class ChangeConsumer {
         if (shard.isAwaitingReply()) {
             return shard.getDueTimeNs(0);
         }
+        largePages.endRequest(shard.shardId, nowNs);
         if (shardsWithLargeRequest.remove(shard)) {
             // The shards that have waited longer come first in the next poll.
             return nowNs;
@@ -299,6 +359,16 @@ public final class ChangeConsumer {
     }
 
     private long sendRequest(ShardFeed shard, boolean isLarge, long nowNs) {
+        if (!largePages.tryStartRequest(shard.shardId, nowNs)) {
+            if (largePages.hasTimedOut(nowNs)) {
+                failure = new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "other streams have held this node's memory for large pages for "
+                                + LargePageAdmission.TIMEOUT_SECONDS + " s; continue on another node");
+            }
+            return nowNs + LargePageAdmission.RETRY_INTERVAL_NS;
+        }
         if (shard.getFailureStartNs() <= nowNs - MIN_STALL_NS) {
             waitLog.logWarning(nowNs, shard::describeFailure);
         } else if (!shard.hasMore() && shard.assembler.getOldestLoanNs() <= nowNs - MIN_STALL_NS) {
@@ -308,8 +378,14 @@ public final class ChangeConsumer {
                             + ": it withholds the changes of partitions whose lent rows have not returned");
         }
         int shareCount = isLarge ? MAX_LARGE_REQUESTS : Math.max(MAX_LARGE_REQUESTS, shardsById.size());
-        long wakeTimeNs =
-                shard.sendRequest(subscription, loanSelection, subscription.bufferBytes() / shareCount, nowNs);
+        long wakeTimeNs = shard.sendRequest(
+                subscription,
+                loanSelection,
+                subscription.bufferBytes() / shareCount,
+                largePages.acceptsLargePage(shard.shardId),
+                shard.assembler.mustPauseSnapshot()
+                        || (shard.assembler.hasWithheldSnapshot() && exceedsWithheldLimit(1)),
+                nowNs);
         if (isLarge && shard.isAwaitingReply()) {
             nextLargeRequestNs = nowNs + LARGE_REQUEST_INTERVAL_NS;
             shardsWithLargeRequest.add(shard);
@@ -333,13 +409,20 @@ public final class ChangeConsumer {
         } else if (reply instanceof ChangeMessage.Page page && exceedsBuffer(shard, page)) {
             shard.recordDroppedPage();
         } else if (reply instanceof ChangeMessage.Page page) {
-            addChunk(shard.applyPage(page, this::addCursor, nowNs));
+            byte[] chunk = shard.applyPage(page, this::addCursor, nowNs);
+            addChunk(chunk);
+            largePages.recordPage(shard.shardId, chunk.length);
             hasOversizedPage |= shard.assembler.hasOversizedCommit();
             limitWithheldBytes();
         } else if (reply instanceof ChangeMessage.Present present) {
             handlePresent(shard, present);
         } else if (reply instanceof ChangeMessage.CostRefusal refusal) {
             shard.recordCostRefusal(refusal.cost());
+        } else if (reply instanceof ChangeMessage.Failure refusal
+                && refusal.error().code() == ErrorCode.TOO_LARGE
+                && !largePages.acceptsLargePage(shard.shardId)) {
+            largePages.recordRefusal(shard.shardId);
+            shard.recordDroppedPage();
         } else if (reply instanceof ChangeMessage.Failure refusal) {
             CallError error = refusal.error();
             ShardRange range = error.redirect();
@@ -369,11 +452,18 @@ public final class ChangeConsumer {
     private void limitWithheldBytes() {
         List<CommitAssembler> assemblers =
                 shardsById.values().stream().map(shard -> shard.assembler).toList();
-        while (assemblers.stream().mapToLong(CommitAssembler::getWithheldBytes).sum()
-                > (long) WITHHELD_BUFFER_COUNT * subscription.bufferBytes()) {
+        int limitFactor = assemblers.stream().anyMatch(CommitAssembler::hasWithheldSnapshot) ? 2 : 1;
+        while (exceedsWithheldLimit(limitFactor)) {
             Collections.max(assemblers, Comparator.comparingLong(CommitAssembler::getWithheldBytes))
                     .discardChanges();
         }
+    }
+
+    private boolean exceedsWithheldLimit(int limitFactor) {
+        return shardsById.values().stream()
+                        .mapToLong(shard -> shard.assembler.getWithheldBytes())
+                        .sum()
+                > (long) limitFactor * WITHHELD_BUFFER_COUNT * subscription.bufferBytes();
     }
 
     /** A page has at least one batch, whatever its share. So the small requests of many shards have no bound of their own. */

@@ -28,7 +28,21 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
     private static final Pattern NUMBER = Pattern.compile("[0-9]{12}");
 
     /** A slice's last object, with the checkpoint and the catalog that apply to it. */
-    record Head(ArchiveStream stream, LogObject last, LogObject checkpoint, StreamCatalog catalog) {}
+    record Head(ArchiveStream stream, LogObject last, LogObject checkpoint, StreamCatalog catalog) {
+        /** Returns the time that all open chains with a barrier have reached, else the last end of a chain, else 0. */
+        long computeArchivedTimeMs() {
+            long lastEndMs = catalog.chains().stream()
+                    .mapToLong(chain -> chain.end() == null ? 0 : chain.end().throughMs())
+                    .reduce(0, Math::max);
+            return catalog.chains().stream()
+                    .filter(chain -> chain.end() == null)
+                    .flatMap(chain -> Stream.ofNullable(last.findPart(chain.shardId(), chain.chainId())))
+                    .mapToLong(LogObject.ShardPart::throughMs)
+                    .filter(throughMs -> throughMs > 0)
+                    .min()
+                    .orElse(lastEndMs);
+        }
+    }
 
     String getLogName(long sequence) {
         return getLogDirectory() + "/" + formatNumber(sequence / GROUP_SIZE) + "/" + formatNumber(sequence);
@@ -54,7 +68,7 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
 
     boolean isRetained(String name, StreamCatalog catalog) {
         if (name.startsWith(getBasesDirectory() + "/")) {
-            return listBaseDirectories(catalog).contains(getParentName(name));
+            return listBaseDirectories(catalog.chains()).contains(getParentName(name));
         }
         return parseLogName(name) >= catalog.firstSequence()
                 || catalog.applications().stream()
@@ -136,7 +150,7 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
                         sequence -> store.deleteObject(getLogName(sequence)));
             }
         }
-        Set<String> usedDirectories = listBaseDirectories(catalog);
+        Set<String> usedDirectories = listBaseDirectories(catalog.chains());
         for (String baseName : store.listNames(getBasesDirectory())) {
             String directory = getBasesDirectory() + "/" + baseName;
             Matcher startSequence = NUMBER.matcher(baseName);
@@ -185,14 +199,14 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
         return getMarkersDirectory() + "/" + name.replace('/', '+');
     }
 
-    private static Set<String> listBaseDirectories(StreamCatalog catalog) {
-        return catalog.chains().stream()
+    static Set<String> listBaseDirectories(List<StreamCatalog.Chain> chains) {
+        return chains.stream()
                 .flatMap(chain -> chain.bases().stream())
                 .flatMap(base -> Stream.ofNullable(findDirectory(base)))
                 .collect(Collectors.toSet());
     }
 
-    private static String getParentName(String name) {
+    static String getParentName(String name) {
         return name.substring(0, name.lastIndexOf('/'));
     }
 

@@ -2,6 +2,7 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
@@ -19,6 +20,7 @@ import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.OwnedRow.Waiter;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.move.ServingState;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,9 @@ final class Lender {
     /** Bounds the bytes that the open batch has yet to count. */
     private static final int MAX_UNLOGGED_LOAN_COUNT = 16;
 
+    private static final long MIN_REFRESH_INTERVAL_NS = 500_000_000;
+    private static final long REFRESH_INTERVAL_NS_PER_RECORD = 1_000_000;
+
     private final ShardLinks links;
     private final Ownership ownership;
     private final EffectWriter effects;
@@ -60,6 +66,10 @@ final class Lender {
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
+    /** The batch that has last ended a loan to each shard. */
+    private final Long2LongHashMap endBatchNumbersByShardId = new Long2LongHashMap(-1);
+
+    private final CommitPipeline pipeline;
     private final OwnedRows ownedRows;
     private final LentPartitions lentPartitions;
     private final List<OwnedRow> returnedRows = new ArrayList<>();
@@ -79,6 +89,8 @@ final class Lender {
     private final Consumer<KeyView> changeRecorder = this::recordChange;
     private long earlyGrantCount;
     private long restoredLoanCount;
+    private long lastRefreshedId;
+    private long nextRefreshNs = Long.MIN_VALUE;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -88,14 +100,15 @@ final class Lender {
     Lender(
             ShardLinks links,
             Ownership ownership,
-            EffectWriter effects,
+            CommitPipeline pipeline,
             ShardMetadata metadata,
             LendingEpochs epochs,
             CallTimestamps timestamps,
             WriteLimits limits) {
         this.links = links;
         this.ownership = ownership;
-        this.effects = effects;
+        this.pipeline = pipeline;
+        this.effects = pipeline.getEffects();
         this.rows = effects.getRows();
         this.ownedRows = new OwnedRows(this, rows);
         this.lentPartitions = new LentPartitions(this, timestamps);
@@ -159,8 +172,14 @@ final class Lender {
         return loansById.values().stream().flatMap(Loan::streamLentKeys);
     }
 
+    /** Includes a shard until the end of its last loan has committed, since the next leader can need its return again. */
     Stream<Integer> streamBorrowerShardIds() {
-        return loansById.values().stream().map(loan -> loan.borrowerShardId);
+        return Stream.concat(
+                loansById.values().stream().map(loan -> loan.borrowerShardId),
+                endBatchNumbersByShardId.keySet().stream()
+                        .filter(shardId -> endBatchNumbersByShardId.get(shardId.longValue())
+                                >= pipeline.getFirstUncommittedBatchNumber())
+                        .map(Long::intValue));
     }
 
     long findOldestLoanId(ShardRange range) {
@@ -390,6 +409,25 @@ final class Lender {
         unloggedLoans.clear();
     }
 
+    /**
+     * Logs the loans that were already open at the previous refresh again, so that the change feed finds them without the entries
+     * of their grants. See journal/design/feed-and-loans.md.
+     */
+    void refreshLoanRecords(long nowNs) {
+        if (nowNs < nextRefreshNs || ownership.getServingState() != ServingState.SERVING) {
+            return;
+        }
+        int recordCount = 0;
+        for (Loan loan : loansById.values()) {
+            if (loan.loanId <= lastRefreshedId) {
+                logLoan(loan);
+                recordCount++;
+            }
+        }
+        lastRefreshedId = getLastId();
+        nextRefreshNs = nowNs + Math.max(MIN_REFRESH_INTERVAL_NS, recordCount * REFRESH_INTERVAL_NS_PER_RECORD);
+    }
+
     /** Returns false if loanReturn must be ignored. */
     boolean prefetchReturnedLoans(ShardLink link, Return loanReturn) {
         Loan loan = null;
@@ -418,7 +456,7 @@ final class Lender {
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             KeyInterval key = loan.keys.readKey(index, messageKey);
-            if (lentPartitions.removeLentRow(key.partitionHash, loan.loanId)) {
+            if (lentPartitions.removeLentRow(key, loan.loanId)) {
                 links.closeBatchEarly();
             }
             if (returned != null) {
@@ -614,6 +652,7 @@ final class Lender {
         if (loan.rowMask == 0) {
             loansById.remove(loan.loanId);
             loanCountsByShardId.decrementAndGet(loan.borrowerShardId);
+            endBatchNumbersByShardId.put(loan.borrowerShardId, pipeline.getOpenBatchNumber());
             ownedRows.removeLoan(loan);
             effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
         } else {

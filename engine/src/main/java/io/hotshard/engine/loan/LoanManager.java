@@ -27,7 +27,6 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +74,7 @@ public final class LoanManager {
         this.timestamps = new CallTimestamps(links.getLocalShardId(), context.clock());
         this.fences = new Fences(links, pipeline, metadata, context.writeLimits());
         this.epochs = new LendingEpochs(pipeline, metadata, ownership);
-        this.lender = new Lender(links, ownership, effects, metadata, epochs, timestamps, context.writeLimits());
+        this.lender = new Lender(links, ownership, pipeline, metadata, epochs, timestamps, context.writeLimits());
         this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond(), hasArbiter);
         this.incomingReturns =
                 new IncomingReturns(links, lender, fences, context.heap().openAccount(HeapPool.LINK_RECEIVES));
@@ -143,10 +142,7 @@ public final class LoanManager {
      * null while the loans are unknown. It must run between batches.
      */
     public @Nullable BooleanSupplier watchLentPartitions(ShardRange range, BitSet tableIds) {
-        Stream<Long> lentHashes = lender.getLoans().stream().flatMap(loan -> loan.streamLentHashes(tableIds));
-        return fences.isPending()
-                ? null
-                : lender.getLentPartitions().watchPartitions(lentHashes.filter(range::containsHash));
+        return fences.isPending() ? null : lender.getLentPartitions().watchPartitions(range, tableIds);
     }
 
     /** Must follow the end of each batch. */
@@ -558,6 +554,7 @@ public final class LoanManager {
         epochs.closeEpochs(nowNs);
         lender.getLentPartitions().runTimers(nowNs);
         releaseAbandonedBorrowers();
+        lender.refreshLoanRecords(nowNs);
         fences.runDeferredActions();
         for (Reservation reservation : timedReservations) {
             reservation.checkExpiry(nowNs);
