@@ -12,6 +12,11 @@ import { LAUNCHER, LocalCluster, runProgram } from "./local-cluster.js";
 async function readScriptedFeed(bodies: string[], exitWhenIdle: boolean) {
   const requestedCursors: unknown[] = [];
   const server = http.createServer((request, response) => {
+    if (request.method !== "POST") {
+      // A feed that lasts for a second also asks for the current nodes.
+      response.writeHead(404).end();
+      return;
+    }
     void json(request).then((body) => {
       requestedCursors.push((body as { cursor?: string }).cursor);
       response.end(bodies.shift());

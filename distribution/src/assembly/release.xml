@@ -143,6 +143,7 @@
         <include>clients/*/*.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>reproductions/**/*.md</include>
         <include>bench/cluster/**</include>
         <include>bench/peers/**</include>
         <include>bench/shapes/**</include>

@@ -150,9 +150,9 @@ class ScenarioCommandTest {
               },
               "runs": [{
                 "name": "sale", "workload": "churn", "isolate": true, "referenceSeconds": 1,
-                "set": {"phases.0.durationSeconds": 4, "restartAfterLoad": true, "fault.queuedRequestCount": 50,
+                "set": {"phases.0.durationSeconds": 8, "restartAfterLoad": true, "fault.queuedRequestCount": 50,
                   "changeFeedTables": ["orders"], "archived": true},
-                "faults": [{"action": "KILL", "target": "HOT_LEADER", "atSeconds": 1, "durationSeconds": 0}],
+                "faults": [{"action": "KILL", "target": "HOT_LEADER", "atSeconds": 5, "durationSeconds": 0}],
                 "targets": [
                   {"figure": "ERROR_COUNT", "bound": "AT_MOST", "limit": 0},
                   {"figure": "PAID_P99_RATIO", "bound": "AT_MOST", "limit": 0}
