@@ -289,11 +289,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A request executed twice through a node that had missed a deploy](bugs/deploy/outdated-front-end-executes-twice.md)
 - [A node that could not load a deployed jar ran the replaced one, and counted as healthy](bugs/deploy/outdated-node-runs-replaced-version.md)
 - [A shard that had missed a deploy stored `INVALID_ARGUMENT` for a valid call](bugs/deploy/outdated-shard-stores-invalid-argument.md)
+- [A shard that had missed a deploy stored a nested constructor's refusal of a valid call](bugs/deploy/outdated-shard-stores-nested-refusal.md)
+- [Before cluster version 3, `function pause` failed although the missing node had returned](bugs/deploy/pause-ignores-returned-node.md)
 - [A call's limits can leave a reflectively loaded class unusable](bugs/deploy/reflective-class-initialization.md)
 - [A retry executed twice during a rolling replacement of `application.jar`](bugs/deploy/replaced-jar-executes-twice.md)
 - [A replaced jar with missing classes was deployed to all nodes](bugs/deploy/replaced-jar-with-missing-classes.md)
 - [A scheduled call at the size limit could not reschedule itself after a deploy](bugs/deploy/reschedule-too-large-after-deploy.md)
 - [A retry executed twice after two restarts with a replaced jar](bugs/deploy/restart-forgets-reopened-jar.md)
+- [After a second restart, a node with a replaced jar was ready while a shard ran the replaced code](bugs/deploy/restart-skips-confirmation.md)
 - [A node with an older disk executed a paused function](bugs/deploy/restored-node-executes-paused-function.md)
 - [A resume overtook the rollback on returning nodes](bugs/deploy/resume-overtakes-rollback.md)
 - [Retained jars filled the heap, and the nodes could not start again](bugs/deploy/retained-jars-exhaust-heap.md)
@@ -303,6 +306,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A second start trusted a jar that the first had not](bugs/deploy/second-start-trusts-jar.md)
 - [The jar of an interrupted deploy stayed for ever](bugs/deploy/staged-jars-never-deleted.md)
 - [`status` omitted an interrupted deploy](bugs/deploy/status-omits-interrupted-deploy.md)
+- [A node with an unloadable `application.jar` exited with 1 instead of 78](bugs/deploy/unloadable-jar-exits-with-1.md)
 - [For a minute after the upgrade, each write reloads earlier jars](bugs/deploy/upgrade-reloads-versions.md)
 - [After a rollback to the bundled application, a restart deployed the withdrawn jar](bugs/deploy/withdrawn-jar-returns-after-restart.md)
 
@@ -436,6 +440,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Under load, the takeover after a cut link lost its election](bugs/operations/takeover-loses-under-load.md)
 - [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
 - [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
+- [The warm-up stopped its own scratch shard, and waited until its limit](bugs/operations/warm-up-waits-for-stopped-scratch-shard.md)
 
 ### Recovery
 
@@ -544,4 +549,5 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Checks that had been loosened, and fixes without a test](bugs/tests/loosened-checks.md)
 - [The simulator compared the placement during a move](bugs/tests/placement-check-during-move.md)
 - [The test kit passed what fails in production](bugs/tests/test-kit-answers.md)
+- [Three tests failed on a loaded machine](bugs/tests/three-tests-depend-on-timing.md)
 - [Unfinished audits, and a request without a result](bugs/tests/unfinished-audits.md)
