@@ -120,6 +120,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The checks of 10c2946e](measurements/checks-of-10c2946e.md)
 - [The history check and the regression scripts after the correctness fixes](measurements/correctness-checks.md)
 - [What the correctness fixes cost together](measurements/cost-of-correctness.md)
+- [What the fixes after 0.4.0 cost `churn`](measurements/cost-of-durability-fixes.md)
 - [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
 - [Independent fault tests of deploys and upgrades](measurements/deploy-and-upgrade-faults.md)
 - [An independent check of witnesses, client positions and ID epochs](measurements/disaster-check.md)

@@ -1,0 +1,20 @@
+# What the fixes after 0.4.0 cost `churn`
+
+## Method
+
+`churn` ran for 20 s on 8 nodes, on a virtual machine with 32 cores that ran nothing else. Runs of bff32d59 and cb30d6ad
+alternated, three each. All audits passed.
+
+## Results
+
+| Commit | Paid p50, ms | Paid p99, ms | Fewest paid orders in a second |
+|---|---|---|---|
+| bff32d59 | 24.7, 8.6, 8.8 | 59.4, 18.1, 25.6 | 55,381, 57,105, 57,201 |
+| cb30d6ad | 12.4, 9.4, 9.2 | 45.1, 19.2, 25.6 | At least 56,702 |
+
+The host withheld 117 s of processor time from the first run of bff32d59. In the other two pairs, the p50 rose by 0.4 to
+0.8 ms, and the p99 by 0 to 1.1 ms. Three pairs cannot resolve a smaller difference in the p99.
+
+An earlier series gave a p99 of 20.1, 19.1 and 18.7 ms for bff32d59, and 30.5, 23.8 and 30.0 for 12be1a33. In two of
+the latter, the warm-up waited for a stopped scratch shard, which cb30d6ad no longer does. That the wait caused the difference is
+not proven.
