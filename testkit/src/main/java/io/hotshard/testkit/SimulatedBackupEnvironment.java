@@ -49,6 +49,14 @@ final class SimulatedBackupEnvironment implements BackupEnvironment {
     }
 
     @Override
+    public int fetchClusterVersion() {
+        return cluster.getNodes().stream()
+                .mapToInt(SimulatedNode::getClusterVersion)
+                .max()
+                .orElseThrow();
+    }
+
+    @Override
     public List<NodeMemory> fetchNodeMemories() {
         return cluster.getNodes().stream()
                 .filter(SimulatedNode::isRunning)

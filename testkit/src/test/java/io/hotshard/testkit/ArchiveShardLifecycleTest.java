@@ -10,17 +10,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveStatus.Interval;
 import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +41,7 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
     private ClusterState restoredState;
 
     private int unreachableShardId = -1;
+    private long retentionMs = Long.MAX_VALUE;
 
     /** The metric's value in a worker's last request to shard 0. */
     private long reportedTimeMs;
@@ -60,6 +64,114 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
             requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
             assertEquals(1, archive.readStatus().restorableIntervals().size());
             assertEquals(List.of(), archive.takeCut(stoppedMs, 0).exportTable(CounterApplication.COUNTERS));
+        }
+    }
+
+    @ParameterizedTest(name = "isDirectoryChanged={0}")
+    @ValueSource(booleans = {false, true})
+    void continuesAfterARestartWhileTheNodesOfASpareShardAreStopped(boolean isDirectoryChanged) throws IOException {
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            incrementCounter();
+            endIsolation(shardId);
+            runWorkerRounds(worker, 6);
+        }
+        if (isDirectoryChanged) {
+            endIsolation(isolatePartition());
+        }
+        RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
+        test.events.runFor(6_000);
+        long downtimeMs = test.events.getWallTimeMs();
+
+        try (ArchiveWorker worker = startWorker()) {
+            assertArchivesUntilAfterAbandonment(worker);
+        }
+
+        assertEquals(!isDirectoryChanged, isListed(downtimeMs));
+    }
+
+    @Test
+    void startsAnArchiveWhileTheNodesOfASpareShardAreStopped() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        incrementCounter();
+        endIsolation(shardId);
+        RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
+
+        try (ArchiveWorker worker = startWorker()) {
+            assertArchivesUntilAfterAbandonment(worker);
+        }
+    }
+
+    @Test
+    void archivesNoTimeWithoutASpareShardThatHasYetToReturnRows() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        long ownerPartitionId = LongStream.iterate(0, id -> id + 1)
+                .filter(id -> test.getState()
+                                .getOwner(CounterApplication.PARTITION.hashPartition(id))
+                                .shardId()
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        ScriptedNetwork network = new ScriptedNetwork(test.cluster);
+        test.cluster.getNetwork().setFrameFilter(network);
+        network.holdMessages(LoanMessage.Return.class);
+        test.cluster
+                .getRequests()
+                .executeRequest(
+                        INCREMENT,
+                        new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(ownerPartitionId, 0)), ""));
+        endIsolation(shardId);
+        unreachableShardId = shardId;
+
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 10);
+            assertEquals(List.of(), archive.readStatus().restorableIntervals());
+        }
+    }
+
+    @Test
+    void deletesExpiredLogWhileTheNodesOfASpareShardAreStopped() throws IOException {
+        retentionMs = 5_000;
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            incrementCounter();
+            endIsolation(shardId);
+            runWorkerRounds(worker, 4);
+            RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
+            runWorkerRounds(worker, 30);
+            List<String> names = archive.store.objectsByName().keySet().stream()
+                    .filter(name -> name.startsWith("slice-0/"))
+                    .toList();
+
+            runWorkerRounds(worker, 80);
+            worker.deleteUnusedObjects();
+
+            assertEquals(
+                    List.of(),
+                    names.stream()
+                            .filter(archive.store.objectsByName()::containsKey)
+                            .toList());
+            assertRestoresCounter(test.events.getWallTimeMs() - retentionMs);
+        }
+    }
+
+    @Test
+    void keepsAnAbandonmentThatOnlyAnOutdatedDirectoryLacks() throws IOException {
+        int shardId = isolateOnReservedNodes();
+        ClusterState stateWithReplicas = test.getState();
+        try (ArchiveWorker worker = startWorker()) {
+            abandonShard(worker, shardId);
+
+            outdatedState = stateWithReplicas;
+            runWorkerRounds(worker, 4);
+            long outdatedMs = test.events.getWallTimeMs();
+            runWorkerRounds(worker, 4);
+            outdatedState = null;
+            runWorkerRounds(worker, 4);
+
+            assertRestoresCounter(outdatedMs);
         }
     }
 
@@ -131,17 +243,12 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
         int shardId = isolateOnReservedNodes();
         ClusterState stateWithReplicas = test.getState();
         try (ArchiveWorker worker = startWorker()) {
-            runWorkerRounds(worker, 4);
-            incrementCounter();
-            endIsolation(shardId);
-            runWorkerRounds(worker, 4);
-            removeStoppedNodes(RESERVED_NODE_IDS);
-            requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
-            runWorkerRounds(worker, 2);
+            abandonShard(worker, shardId);
             long abandonedMs = test.events.getWallTimeMs();
             runWorkerRounds(worker, 4);
 
             outdatedState = stateWithReplicas;
+            restoredState = stateWithReplicas;
             long reusedMs = test.events.getWallTimeMs();
             runWorkerRounds(worker, 6);
 
@@ -202,8 +309,34 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
                         environment,
                         "fetchConfirmedState",
                         (_, call) -> restoredState != null ? restoredState : call.call()),
-                ArchiveOptions.createDefault(slice, Long.MAX_VALUE),
+                ArchiveOptions.createDefault(slice, retentionMs),
                 () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
+    }
+
+    private void abandonShard(ArchiveWorker worker, int shardId) throws IOException {
+        runWorkerRounds(worker, 4);
+        incrementCounter();
+        endIsolation(shardId);
+        runWorkerRounds(worker, 4);
+        removeStoppedNodes(RESERVED_NODE_IDS);
+        requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+        runWorkerRounds(worker, 2);
+    }
+
+    private void assertArchivesUntilAfterAbandonment(ArchiveWorker worker) throws IOException {
+        runWorkerRounds(worker, 6);
+        long startMs = test.events.getWallTimeMs();
+        runWorkerRounds(worker, 6);
+        assertRestoresCounter(startMs);
+        assertTrue(reportedTimeMs > startMs, "reportedTimeMs=" + reportedTimeMs);
+
+        RESERVED_NODE_IDS.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
+        runWorkerRounds(worker, 2 * TIMEOUT_MS / 1_000);
+        requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+        Interval interval = archive.readStatus().restorableIntervals().getLast();
+        assertTrue(
+                interval.containsTime(startMs) && interval.containsTime(test.events.getWallTimeMs() - 3_000),
+                interval.toString());
     }
 
     private void assertArchivesWriteOnlyWithCurrentState(ArchiveWorker worker) throws IOException {

@@ -27,8 +27,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A backup's rows are near the memory limits. */
 final class RestoreCapacityTest {
@@ -119,9 +117,6 @@ final class RestoreCapacityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the final values are inserted into full pages",
-            withExceptions = AssertionFailedError.class)
     void needsNoMoreMemoryForLargeValuesThatShrinkMuchAfterTheScan() throws IOException {
         assertChangesNeedNoMemory(400, 120);
     }

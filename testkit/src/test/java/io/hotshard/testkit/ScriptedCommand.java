@@ -59,6 +59,11 @@ record ScriptedCommand(BackupEnvironment environment, Interceptor interceptor) i
     }
 
     @Override
+    public int fetchClusterVersion() throws IOException {
+        return environment.fetchClusterVersion();
+    }
+
+    @Override
     public List<NodeMemory> fetchNodeMemories() throws IOException {
         return environment.fetchNodeMemories();
     }

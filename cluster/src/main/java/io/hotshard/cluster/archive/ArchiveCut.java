@@ -9,9 +9,12 @@ import io.hotshard.cluster.backup.PauseAttachment;
 import io.hotshard.cluster.backup.ShardImage;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.engine.loan.LoanSettlement;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,7 @@ public final class ArchiveCut implements AutoCloseable {
                 references.add(window.createReference());
                 ShardImage image = ShardImage.createFromSystemRows(files, chain.shardId(), window.listSystemBatches());
                 shards.add(new BackupPublisher.CutShard(image, chain.claims(), chain.idOriginMs()));
+                requireBorrowers(chain.shardId(), image);
             }
             long version = shards.stream()
                     .mapToLong(shard -> BatchCounters.readFrom(shard.image().getSystemRows())
@@ -84,7 +88,8 @@ public final class ArchiveCut implements AutoCloseable {
                 }
             }
             BackupManifest manifest = new BackupPublisher(shards).writeFiles(files, backupId, attachments, reference);
-            manifest.publishFile(files);
+            // The results are in the archive's blocks, which have versions of their own.
+            manifest.publishFile(files, ClusterVersions.V1);
             return manifest;
         } finally {
             shards.forEach(shard -> shard.image().close());
@@ -105,9 +110,24 @@ public final class ArchiveCut implements AutoCloseable {
         }
     }
 
+    /** The worker of a spare shard sees only the loans of its own slice. */
+    private void requireBorrowers(int ownerShardId, ShardImage owner) throws IOException {
+        for (int shardId : LoanSettlement.listBorrowerShardIds(owner.getSystemRows())) {
+            if (!windowsByShardId.containsKey(shardId)
+                    && view.isSpare(shardId, timeMs)
+                    && !view.isAbandoned(shardId, timeMs)) {
+                throw new IOException("at time=" + Instant.ofEpochMilli(timeMs) + ", shardId=" + ownerShardId
+                        + " had lent rows to the spare shardId=" + shardId
+                        + ", which the archive lacks; start that shard's nodes, or choose another time");
+            }
+        }
+    }
+
     private boolean includesPosition(int shardId, HistoryPosition position) {
         LogWindow window = windowsByShardId.get(shardId);
-        return window == null ? view.isAbandoned(shardId, timeMs) : window.includesPosition(position);
+        return window == null
+                ? view.isAbandoned(shardId, timeMs) || view.isSpare(shardId, timeMs)
+                : window.includesPosition(position);
     }
 
     private LogObject readHeader(ArchiveStream stream, long sequence) throws IOException {

@@ -7,6 +7,7 @@ import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.backup.Envelope;
+import io.hotshard.protocol.ClusterVersions;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -24,7 +25,12 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
     record Content(byte[] bytes) {}
 
     <R extends Record> byte[] encodeBlock(String name, Class<R> type, R value) {
-        byte[] envelope = Envelope.encodeValue(Codecs.getCodec(type), value);
+        return encodeBlock(name, type, value, ClusterVersions.V1);
+    }
+
+    /** clusterVersion is the lowest that can read the request results in value. */
+    <R extends Record> byte[] encodeBlock(String name, Class<R> type, R value, int clusterVersion) {
+        byte[] envelope = Envelope.encodeValue(Codecs.getCodec(type), value, clusterVersion);
         ByteWriter block = new ByteWriter(BLOCK_HEADER_BYTES + envelope.length);
         block.writeInt(envelope.length);
         block.writeInt(computeSalt(name));
@@ -80,8 +86,8 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
     }
 
     /** name must be unique, or determine bytes. */
-    void writeContent(String name, byte[] bytes) throws IOException {
-        if (!createObject(name, encodeBlock(name, Content.class, new Content(bytes)))) {
+    void writeContent(String name, byte[] bytes, int clusterVersion) throws IOException {
+        if (!createObject(name, encodeBlock(name, Content.class, new Content(bytes), clusterVersion))) {
             throw createDamageError(name, "it exists with unexpected content");
         }
     }
@@ -89,10 +95,10 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
     /** name must determine bytes, so an object with other content is damaged. */
     void replaceContent(String name, byte[] bytes) throws IOException {
         try {
-            writeContent(name, bytes);
+            writeContent(name, bytes, ClusterVersions.V1);
         } catch (DamagedObjectException _) {
             store.deleteObject(name);
-            writeContent(name, bytes);
+            writeContent(name, bytes, ClusterVersions.V1);
         }
     }
 

@@ -21,6 +21,14 @@ public record ArchiveOptions(
         long minRenewalBytes,
         long objectCostBytes,
         long maxLogObjectBytes) {
+    private static final int MIN_BASES_PER_RETENTION = 7;
+    private static final long MIN_BASE_INTERVAL_MS = 10_000;
+
+    /** A base retains the log of its whole slice, so its age adds to the time for which any deleted value remains. */
+    long getMaxBaseAgeMs() {
+        return Math.max(MIN_BASE_INTERVAL_MS, retentionMs / MIN_BASES_PER_RETENTION);
+    }
+
     public static ArchiveOptions createDefault(Slice slice, long retentionMs) {
         return new ArchiveOptions(
                 slice,

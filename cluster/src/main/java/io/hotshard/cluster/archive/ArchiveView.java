@@ -73,6 +73,7 @@ final class ArchiveView {
                     .getOrDefault(firstUse.getKey().intValue(), List.of())
                     .forEach(chain -> covered.add(chain.interval()));
             covered.addAll(listAbandonedIntervals(firstUse.getKey().intValue()));
+            covered.addAll(listSpareIntervals(firstUse.getKey().intValue()));
             intervals = intersectIntervals(intervals, mergeIntervals(covered));
         }
         for (Head head : heads) {
@@ -109,6 +110,10 @@ final class ArchiveView {
         return listAbandonedIntervals(shardId).stream().anyMatch(interval -> interval.containsTime(timeMs));
     }
 
+    boolean isSpare(int shardId, long timeMs) {
+        return listSpareIntervals(shardId).stream().anyMatch(interval -> interval.containsTime(timeMs));
+    }
+
     /** Returns version, or if the archive has missed that, the next one. A version can run on earlier data. */
     ArchivedApplication findApplication(long version, long timeMs) throws IOException {
         return heads.stream()
@@ -128,6 +133,14 @@ final class ArchiveView {
                 .filter(pause -> pause.startMs() <= timeMs && timeMs <= pause.endMs())
                 .map(StreamCatalog.Pause::functionName)
                 .collect(Collectors.toSet());
+    }
+
+    private List<Interval> listSpareIntervals(int shardId) {
+        return heads.stream()
+                .flatMap(head -> head.catalog().sparePeriods().stream())
+                .filter(period -> period.shardId() == shardId)
+                .map(period -> new Interval(period.startMs(), period.endMs()))
+                .toList();
     }
 
     private List<Interval> listAbandonedIntervals(int shardId) {

@@ -5,6 +5,8 @@ import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.ChainEnd;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
+import io.hotshard.cluster.archive.StreamCatalog.SparePeriod;
+import io.hotshard.cluster.archive.StreamCatalog.SpareVersion;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,9 +64,6 @@ public final class ArchiveWorker implements AutoCloseable {
             ApplicationSource application,
             LongSupplier wallTimeMs) {}
 
-    /** The directory's leader gave state at fetchedNs, after a shard had reached timeMs. Another node's state proves nothing. */
-    private record DatedState(ClusterState state, long timeMs, long fetchedNs) {}
-
     private final Archive archive;
     private final Resources resources;
     private final ArchiveOptions options;
@@ -77,6 +77,8 @@ public final class ArchiveWorker implements AutoCloseable {
     private final Map<Integer, ChainTail> tailsByShardId = new TreeMap<>();
     private final Set<Integer> failedShardIds = ConcurrentHashMap.newKeySet();
     private final StallMonitor stalls = new StallMonitor();
+    private final SpareShardObserver spareShards = new SpareShardObserver();
+    private final AbandonmentChecker abandonments;
     private final Backfills backfills;
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
@@ -117,6 +119,7 @@ public final class ArchiveWorker implements AutoCloseable {
         ArchiveStream.Head head = stream.readHead();
         StreamCatalog storedCatalog = head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog();
         catalog = new CatalogEditor(storedCatalog);
+        abandonments = new AbandonmentChecker(catalog);
         backfills = new Backfills(catalog);
         otherSlices = new SliceUseReader(archive, options.slice(), catalog);
         applications = new ApplicationArchiver(stream, catalog, damage, writer, resources);
@@ -135,8 +138,11 @@ public final class ArchiveWorker implements AutoCloseable {
         if (stalls.isPaused(resources.logEnvironment().getMonotonicNs())) {
             return false;
         }
-        // A cluster that returns to copies of its disks uses the ID of an abandoned shard again.
-        catalog.endAbandonments(logClient::isAbandoned, archivedTimeMs);
+        abandonments.checkAbandonments(
+                logClient.getDirectory(),
+                datedState,
+                archivedTimeMs,
+                resources.logEnvironment().getMonotonicNs());
         advanceSpareShards();
         for (int shardId = options.slice().index();
                 shardId < logClient.getDirectory().getShardCount();
@@ -146,6 +152,7 @@ public final class ArchiveWorker implements AutoCloseable {
         planLostShards();
         boolean isBehind = fetchEntries();
         bases.listRequests().forEach(this::acceptBase);
+        recordSparePeriods();
         applications.archiveApplication(listAllTails(), sequence);
         recordLoggedPauses();
         writeObject();
@@ -201,18 +208,7 @@ public final class ArchiveWorker implements AutoCloseable {
         List<Moment> firstUses = directory.getRangeMap().getRanges().stream()
                 .map(range -> new Moment(range.shardId(), Long.MIN_VALUE))
                 .toList();
-        return new StreamCatalog(
-                directory.getShardCount(),
-                0,
-                List.of(),
-                firstUses,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of());
+        return StreamCatalog.createInitial(directory.getShardCount(), firstUses);
     }
 
     private void resumeChains(ArchiveStream.Head head) throws IOException {
@@ -231,6 +227,11 @@ public final class ArchiveWorker implements AutoCloseable {
         for (sequence = checkpointSequence + 1; sequence <= head.last().header().sequence(); sequence++) {
             LogObject object = stream.readHeader(sequence);
             resources.logEnvironment().runTasks(listAllTails(), tail -> tail.replayObject(object));
+        }
+        for (SpareVersion version : head.catalog().spareVersions()) {
+            Objects.requireNonNull(tailsByShardId.get(version.shardId()))
+                    .getSpareProof()
+                    .resumeProof(version, resources.logEnvironment().getMonotonicNs());
         }
     }
 
@@ -271,7 +272,7 @@ public final class ArchiveWorker implements AutoCloseable {
 
     private long computeArchivedTimeMs() {
         return tailsByShardId.values().stream()
-                .mapToLong(ChainTail::getThroughMs)
+                .mapToLong(tail -> Math.max(tail.getThroughMs(), catalog.findSpareEndMs(tail.getShardId())))
                 .reduce(resources.wallTimeMs().getAsLong(), Math::min);
     }
 
@@ -290,13 +291,8 @@ public final class ArchiveWorker implements AutoCloseable {
 
     private void planShard(int shardId) {
         ChainTail tail = tailsByShardId.get(shardId);
-        if (logClient.getReplicaNodeIds(shardId).isEmpty()) {
-            long abandonedMs = tail != null
-                            && tail.getSpareProof()
-                                    .holdsAt(resources.logEnvironment().getMonotonicNs())
-                    ? tail.getThroughMs()
-                    : resources.wallTimeMs().getAsLong();
-            catalog.recordAbandonment(shardId, abandonedMs);
+        if (logClient.isAbandoned(shardId) || catalog.isAbandoned(shardId)) {
+            catalog.recordAbandonment(shardId, findUnusedTimeMs(shardId).orElseGet(resources.wallTimeMs()));
             endChains(shardId, "the shard was abandoned");
         } else if (tail == null && catalog.isNewShard(shardId)) {
             startEmptyChain(shardId, Long.MIN_VALUE);
@@ -304,6 +300,19 @@ public final class ArchiveWorker implements AutoCloseable {
             bases.requestBase(new BaseCopier.Request(
                     shardId, sequence, checkpointSequence, tail == null ? 0 : tail.getLogBytes()));
         }
+    }
+
+    /** Returns an archived time since which the shard has been spare, if one is proven. */
+    private OptionalLong findUnusedTimeMs(int shardId) {
+        long nowNs = resources.logEnvironment().getMonotonicNs();
+        ChainTail tail = tailsByShardId.get(shardId);
+        if (tail != null && tail.getSpareProof().holdsAt(nowNs)) {
+            return OptionalLong.of(tail.getThroughMs());
+        }
+        SparePeriod period = spareShards.findCurrentPeriod(shardId, nowNs);
+        return period != null && catalog.findSpareEndMs(shardId) >= period.startMs()
+                ? OptionalLong.of(catalog.findSpareEndMs(shardId))
+                : OptionalLong.empty();
     }
 
     /**
@@ -316,6 +325,8 @@ public final class ArchiveWorker implements AutoCloseable {
                 .filter(shardId -> shardId >= shardCount)
                 .toList();
         needsDatedState = !shardIds.isEmpty()
+                || abandonments.needsConfirmedState()
+                || !listSpareShardIds().isEmpty()
                 || tailsByShardId.values().stream()
                         .anyMatch(tail -> tail.getSpareProof().isPending());
         DatedState proof = datedState;
@@ -348,9 +359,61 @@ public final class ArchiveWorker implements AutoCloseable {
         }
     }
 
+    private List<Integer> listSpareShardIds() {
+        return listNeededShardIds().stream()
+                .filter(shardId -> SpareShardProof.isSpare(logClient.getState(), shardId))
+                .toList();
+    }
+
+    /** Lets cuts omit an unreachable spare shard, whose chain can be absent or lack a proof. */
+    private void recordSparePeriods() {
+        DatedState dated = datedState;
+        if (dated == null) {
+            return;
+        }
+        boolean isTimeWrong = Math.abs(dated.timeMs() - resources.wallTimeMs().getAsLong()) > MAX_CLOCK_ERROR_MS;
+        Set<Integer> borrowerShardIds = tailsByShardId.values().stream()
+                .flatMap(tail -> tail.listBorrowerShardIds().stream())
+                .collect(Collectors.toSet());
+        for (int shardId : listNeededShardIds()) {
+            if (isTimeWrong || borrowerShardIds.contains(shardId)) {
+                spareShards.forgetShard(shardId);
+                continue;
+            }
+            spareShards.recordState(shardId, dated);
+            SparePeriod period = spareShards.findCurrentPeriod(
+                    shardId, resources.logEnvironment().getMonotonicNs());
+            if (period != null) {
+                recordSparePeriod(period);
+            }
+        }
+    }
+
+    private void recordSparePeriod(SparePeriod period) {
+        int shardId = period.shardId();
+        if (!tailsByShardId.containsKey(shardId)) {
+            catalog.recordSparePeriod(period);
+            return;
+        }
+        List<Base> chainBases = catalog.getOpenChain(shardId).bases();
+        long recordedEndMs = catalog.findSpareEndMs(shardId);
+        boolean endsBeforeChain = recordedEndMs >= period.startMs()
+                && recordedEndMs < chainBases.getFirst().timeMs();
+        if (failedShardIds.contains(shardId) || endsBeforeChain) {
+            catalog.recordSparePeriod(period);
+        }
+        // The chain cannot get a new base, and would retain the slice's log for ever.
+        long horizonMs = archivedTimeMs - options.retentionMs();
+        if (failedShardIds.contains(shardId)
+                && Math.max(period.startMs(), chainBases.getLast().createdMs()) < horizonMs) {
+            endChains(shardId, "the shard is spare and unreachable, so no retained time needs its chain");
+        }
+    }
+
     /** Returns null if the directory or the owner of the first range has no leader. */
     private @Nullable DatedState fetchDatedState() {
         try {
+            long requestedNs = resources.logEnvironment().getMonotonicNs();
             int shardId = logClient
                     .getDirectory()
                     .getRangeMap()
@@ -360,7 +423,10 @@ public final class ArchiveWorker implements AutoCloseable {
             Barrier barrier = logClient.askReplicasInTurn(shardId, new GetBarrier(), Barrier.class);
             ClusterState state = resources.logEnvironment().fetchConfirmedState();
             return new DatedState(
-                    state, barrier.timeMs(), resources.logEnvironment().getMonotonicNs());
+                    state,
+                    barrier.timeMs(),
+                    requestedNs,
+                    resources.logEnvironment().getMonotonicNs());
         } catch (IOException _) {
             return null;
         }
@@ -402,7 +468,10 @@ public final class ArchiveWorker implements AutoCloseable {
         boolean isBaseInFuture = base.timeMs() > tail.getThroughMs() + MAX_CLOCK_ERROR_MS;
         // A new base needs the log from the last checkpoint on.
         boolean repairsDamage = damage.affectsFilesOrLog(base) && !hasDamageSinceCheckpoint();
+        long ageMs = resources.wallTimeMs().getAsLong() - base.createdMs();
         return isBaseInFuture
+                || ageMs > options.getMaxBaseAgeMs()
+                || ageMs < -MAX_CLOCK_ERROR_MS
                 || repairsDamage
                 || replayBytes > Math.max(options.minRenewalBytes(), base.getSizeBytes());
     }
@@ -428,7 +497,8 @@ public final class ArchiveWorker implements AutoCloseable {
         for (int shardId : listNeededShardIds()) {
             ChainTail tail = tailsByShardId.get(shardId);
             if (tail == null || !tail.hasReportedTime()) {
-                long archivedMs = tail == null ? 0 : tail.getArchivedTimeMs();
+                long archivedMs =
+                        Math.max(tail == null ? 0 : tail.getArchivedTimeMs(), catalog.findSpareEndMs(shardId));
                 limitMs = Math.min(limitMs, Math.max(archivedMs, catalog.getFirstUseMs(shardId)));
             }
         }
@@ -476,12 +546,8 @@ public final class ArchiveWorker implements AutoCloseable {
         long nowNs = resources.logEnvironment().getMonotonicNs();
         Set<Integer> unreadShardIds = listNeededShardIds().stream()
                 .filter(shardId -> catalog.getFirstUseMs(shardId) != Long.MAX_VALUE)
-                .filter(shardId -> {
-                    ChainTail tail = tailsByShardId.get(shardId);
-                    return tail == null
-                            || (failedShardIds.contains(shardId)
-                                    && !tail.getSpareProof().holdsAt(nowNs));
-                })
+                .filter(shardId -> !tailsByShardId.containsKey(shardId) || failedShardIds.contains(shardId))
+                .filter(shardId -> findUnusedTimeMs(shardId).isEmpty())
                 .collect(Collectors.toSet());
         stalls.recordRound(
                 unreadShardIds, shardId -> !tailsByShardId.containsKey(shardId) && givesBarrier(shardId), nowNs);
@@ -562,9 +628,9 @@ public final class ArchiveWorker implements AutoCloseable {
         }
         backfills.updateCatalog(sequence);
         List<BaseCopier.Request> requests = bases.listRequests();
-        boolean isCheckpointDue = sequence - checkpointSequence >= options.checkpointInterval()
-                || isPruningDue
-                || hasDamageSinceCheckpoint();
+        // Restarts and changes of the catalog cause further checkpoints, which must not postpone the pruning.
+        boolean isCheckpointDue =
+                sequence % options.checkpointInterval() == 0 || isPruningDue || hasDamageSinceCheckpoint();
         if (isCheckpointDue) {
             pruneCatalog(
                     catalog,
@@ -574,8 +640,12 @@ public final class ArchiveWorker implements AutoCloseable {
             backfills.removePrunedTails();
             isPruningDue = false;
         }
-        StreamCatalog nextCatalog =
-                catalog.createCatalog(IsolationList.formatEntries(logClient.getState()), pauses.listPauses());
+        List<SpareVersion> spareVersions = tailsByShardId.values().stream()
+                .filter(tail -> !endedTails.contains(tail))
+                .flatMap(tail -> tail.getSpareProof().findSpareVersion().stream())
+                .toList();
+        StreamCatalog nextCatalog = catalog.createCatalog(
+                IsolationList.formatEntries(logClient.getState()), pauses.listPauses(), spareVersions);
         boolean isCheckpoint = isCheckpointDue || !hasWritten || !nextCatalog.equals(stored.catalog());
         checkpointSequence = isCheckpoint ? sequence : checkpointSequence;
         LogObject.Builder object = new LogObject.Builder(stream.objects(), stream.getLogName(sequence));
@@ -613,7 +683,9 @@ public final class ArchiveWorker implements AutoCloseable {
             pruneCatalog(pruned, last.checkpointSequence());
             isPruningDue = true;
             stream.deleteUnusedObjects(
-                    pruned.createCatalog(List.of(), List.of()), last.minPendingSequence(), resources.logEnvironment());
+                    pruned.createCatalog(List.of(), List.of(), List.of()),
+                    last.minPendingSequence(),
+                    resources.logEnvironment());
         }
     }
 
@@ -621,7 +693,8 @@ public final class ArchiveWorker implements AutoCloseable {
     private void pruneCatalog(CatalogEditor editor, long minPendingSequence) {
         long endMs = computeArchivedTimeMs();
         if (endMs > options.retentionMs()) {
-            editor.pruneChains(endMs - options.retentionMs(), minPendingSequence);
+            editor.pruneChains(
+                    endMs - options.retentionMs(), resources.wallTimeMs().getAsLong(), minPendingSequence, damage);
         }
     }
 }

@@ -28,7 +28,7 @@ final class BaseCopier implements AutoCloseable {
     private static final int MAX_STORE_FAILURE_COUNT = 3;
 
     /**
-     * A shard's need for a base. A failed copy leaves it pending.
+     * A shard's need for a base. A failed copy ends it, since it keeps the worker from deleting later objects.
      *
      * @param startSequence that of the worker's next object
      * @param checkpointSequence that of the worker's last checkpoint
@@ -115,6 +115,7 @@ final class BaseCopier implements AutoCloseable {
                 environment.sleepFor(0);
                 failureLog.logWarning(environment.getMonotonicNs(), () -> "shardId=" + shardId + ": " + e.getMessage());
                 closeCopy(shardId);
+                requestsByShardId.remove(shardId, request);
                 if (e instanceof BaseOutput.StoreException) {
                     recordStoreFailure(shardId, e);
                 }

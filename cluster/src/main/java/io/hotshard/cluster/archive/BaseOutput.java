@@ -5,6 +5,7 @@ import io.hotshard.cluster.backup.BatchOutput;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.engine.request.ResultVersionDetector;
 import io.hotshard.storage.files.FileDigest;
 import java.io.IOException;
 import java.util.Optional;
@@ -78,7 +79,7 @@ final class BaseOutput implements BatchOutput {
     private void flushBatch() throws IOException {
         byte[] batch = effects.takeBatch();
         try {
-            objects.writeContent(getObjectName(name, objectCount++), batch);
+            objects.writeContent(getObjectName(name, objectCount++), batch, ResultVersionDetector.detectVersion(batch));
         } catch (IOException e) {
             throw new StoreException(e);
         }

@@ -6,6 +6,7 @@ import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.EndedAbandonment;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
+import io.hotshard.cluster.archive.StreamCatalog.SparePeriod;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +29,7 @@ final class CatalogEditor {
     private final List<ArchivedApplication> applications;
     private final List<String> lastBaseObjectNames;
     private final List<EndedAbandonment> endedAbandonments;
+    private final List<SparePeriod> sparePeriods;
     private long firstSequence;
 
     CatalogEditor(StreamCatalog catalog) {
@@ -41,6 +42,7 @@ final class CatalogEditor {
         applications = new ArrayList<>(catalog.applications());
         lastBaseObjectNames = new ArrayList<>(catalog.lastBaseObjectNames());
         endedAbandonments = new ArrayList<>(catalog.endedAbandonments());
+        sparePeriods = new ArrayList<>(catalog.sparePeriods());
     }
 
     /** Returns the earliest time of each key, in a sorted and thread-safe map. */
@@ -48,7 +50,10 @@ final class CatalogEditor {
         return moments.collect(Collectors.toMap(Moment::key, Moment::timeMs, Math::min, ConcurrentSkipListMap::new));
     }
 
-    StreamCatalog createCatalog(List<String> isolatedPartitions, List<StreamCatalog.Pause> pauses) {
+    StreamCatalog createCatalog(
+            List<String> isolatedPartitions,
+            List<StreamCatalog.Pause> pauses,
+            List<StreamCatalog.SpareVersion> spareVersions) {
         return new StreamCatalog(
                 initialShardCount,
                 firstSequence,
@@ -60,7 +65,9 @@ final class CatalogEditor {
                 isolatedPartitions,
                 pauses,
                 List.copyOf(lastBaseObjectNames),
-                List.copyOf(endedAbandonments));
+                List.copyOf(endedAbandonments),
+                List.copyOf(sparePeriods),
+                spareVersions);
     }
 
     void recordLastBaseObjects(List<String> names) {
@@ -85,14 +92,39 @@ final class CatalogEditor {
         abandonedMsByShardId.putIfAbsent((long) shardId, timeMs);
     }
 
-    /** Makes every time after endMs need the shards that no longer pass isAbandoned. */
-    void endAbandonments(IntPredicate isAbandoned, long endMs) {
-        abandonedMsByShardId.forEach((shardId, startMs) -> {
-            if (!isAbandoned.test(shardId.intValue())) {
-                endedAbandonments.add(new EndedAbandonment(shardId.intValue(), startMs, endMs));
-                abandonedMsByShardId.remove(shardId);
-            }
-        });
+    boolean isAbandoned(int shardId) {
+        return abandonedMsByShardId.containsKey((long) shardId);
+    }
+
+    List<Integer> listAbandonedShardIds() {
+        return abandonedMsByShardId.keySet().stream().map(Long::intValue).toList();
+    }
+
+    /** Makes every time after endMs need the abandoned shard again. */
+    void endAbandonment(int shardId, long endMs) {
+        long startMs = Objects.requireNonNull(abandonedMsByShardId.remove((long) shardId));
+        endedAbandonments.add(new EndedAbandonment(shardId, startMs, endMs));
+    }
+
+    /** Replaces the shard's period with the same start. */
+    void recordSparePeriod(SparePeriod period) {
+        sparePeriods.removeIf(other -> other.shardId() == period.shardId() && other.startMs() == period.startMs());
+        sparePeriods.add(period);
+    }
+
+    /** Returns the end of the shard's last spare period, or Long.MIN_VALUE. */
+    long findSpareEndMs(int shardId) {
+        return sparePeriods.stream()
+                .filter(period -> period.shardId() == shardId)
+                .mapToLong(SparePeriod::endMs)
+                .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Returns whether one spare period of the shard starts before startMs, and lasts through endMs. */
+    boolean isSpareThroughout(int shardId, long startMs, long endMs) {
+        return sparePeriods.stream()
+                .anyMatch(
+                        period -> period.shardId() == shardId && period.startMs() < startMs && period.endMs() >= endMs);
     }
 
     /** Returns the shards that have a chain or a use, and were not abandoned. */
@@ -100,7 +132,7 @@ final class CatalogEditor {
         return Stream.concat(
                         chains.stream().map(Chain::shardId),
                         firstUseMsByShardId.keySet().stream().map(Long::intValue))
-                .filter(shardId -> !abandonedMsByShardId.containsKey((long) shardId))
+                .filter(shardId -> !isAbandoned(shardId))
                 .distinct()
                 .toList();
     }
@@ -114,7 +146,8 @@ final class CatalogEditor {
     boolean isNewShard(int shardId) {
         return shardId >= initialShardCount
                 && chains.stream().noneMatch(chain -> chain.shardId() == shardId)
-                && endedAbandonments.stream().noneMatch(abandonment -> abandonment.shardId() == shardId);
+                && endedAbandonments.stream().noneMatch(abandonment -> abandonment.shardId() == shardId)
+                && findSpareEndMs(shardId) == Long.MIN_VALUE;
     }
 
     @Nullable
@@ -185,17 +218,23 @@ final class CatalogEditor {
     }
 
     /**
-     * Drops what no cut at horizonMs or later needs. That keeps a chain's last base before horizonMs, and the log from there.
+     * Drops what no cut at horizonMs or later needs. That keeps a chain's last intact base before horizonMs, and the log from there.
      *
+     * @param nowMs a base with a much later time is from wrong clocks, and does not retain the earlier ones
      * @param minPendingSequence the checkpoint after which the unfinished bases need the log
      */
-    void pruneChains(long horizonMs, long minPendingSequence) {
+    void pruneChains(long horizonMs, long nowMs, long minPendingSequence, ObjectDamage damage) {
         chains.removeIf(chain -> chain.end() != null && isReplaced(chain, horizonMs));
         chains.replaceAll(chain -> {
             List<Base> bases = chain.bases();
             int firstIndex = 0;
-            while (firstIndex + 1 < bases.size() && isBefore(bases.get(firstIndex + 1), horizonMs)) {
-                firstIndex++;
+            for (int index = 1; index < bases.size(); index++) {
+                Base base = bases.get(index);
+                if (isBefore(base, horizonMs)) {
+                    firstIndex = damage.affectsFiles(base) ? firstIndex : index;
+                } else if (isBefore(base, nowMs + ArchiveWorker.MAX_CLOCK_ERROR_MS)) {
+                    break;
+                }
             }
             return chain.withBases(List.copyOf(bases.subList(firstIndex, bases.size())));
         });
@@ -211,6 +250,10 @@ final class CatalogEditor {
     /** An ended chain stays until its successor is old enough, so that a long outage does not empty the archive. */
     private boolean isReplaced(Chain chain, long horizonMs) {
         return abandonedMsByShardId.getOrDefault((long) chain.shardId(), Long.MAX_VALUE) < horizonMs
+                || isSpareThroughout(
+                        chain.shardId(),
+                        horizonMs,
+                        Objects.requireNonNull(chain.end()).throughMs())
                 || chains.stream()
                         .anyMatch(other -> other.shardId() == chain.shardId()
                                 && other.chainId() > chain.chainId()

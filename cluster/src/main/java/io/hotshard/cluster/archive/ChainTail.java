@@ -15,6 +15,7 @@ import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.engine.batch.RowStoreSink;
 import io.hotshard.engine.history.HistoryTracker;
 import io.hotshard.engine.history.StoredHistory;
+import io.hotshard.engine.loan.LoanSettlement;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.Terms;
@@ -24,6 +25,7 @@ import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +134,10 @@ final class ChainTail implements AutoCloseable {
         return counters.catalogVersion();
     }
 
+    Set<Integer> listBorrowerShardIds() {
+        return LoanSettlement.listBorrowerShardIds(systemRows);
+    }
+
     long readPauseRevision() {
         return CatalogFloor.readFloor(systemRows, new ByteWriter()).pauseRevision();
     }
@@ -195,9 +201,7 @@ final class ChainTail implements AutoCloseable {
                 counters.timeMs(),
                 throughMs,
                 logBytes,
-                unwrittenEntries.isEmpty()
-                        ? null
-                        : object.addBlock(LogObject.Entries.class, new LogObject.Entries(unwrittenEntries)),
+                unwrittenEntries.isEmpty() ? null : object.addEntries(unwrittenEntries),
                 isCheckpoint
                         ? object.addBlock(
                                 ArchiveObjects.Content.class,

@@ -1,6 +1,8 @@
 package io.hotshard.cluster.archive;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.request.ResultVersionDetector;
+import io.hotshard.replication.Replica;
 import io.hotshard.storage.log.LogEntry;
 import java.io.IOException;
 import java.util.Arrays;
@@ -66,8 +68,19 @@ record LogObject(ArchiveObjects objects, String name, Header header, int headerB
         }
 
         <R extends Record> Extent addBlock(Class<R> type, R value) {
+            return appendBlock(objects.encodeBlock(name, type, value));
+        }
+
+        Extent addEntries(List<LogEntry> entries) {
+            ResultVersionDetector versions = new ResultVersionDetector();
+            entries.stream().filter(Replica::isBatch).forEach(entry -> versions.addBatch(entry.payload()));
+            return appendBlock(
+                    objects.encodeBlock(name, Entries.class, new Entries(entries), versions.getClusterVersion()));
+        }
+
+        private Extent appendBlock(byte[] block) {
             int offset = blocks.getLength();
-            blocks.writeBytes(objects.encodeBlock(name, type, value));
+            blocks.writeBytes(block);
             return new Extent(offset, blocks.getLength() - offset);
         }
 

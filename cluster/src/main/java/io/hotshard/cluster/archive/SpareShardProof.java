@@ -1,8 +1,10 @@
 package io.hotshard.cluster.archive;
 
+import io.hotshard.cluster.archive.StreamCatalog.SpareVersion;
 import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.util.Optional;
 
 /**
  * Shows that an unreachable shard has run no transaction: it owned no range at its last archived barrier, and the directory
@@ -10,7 +12,7 @@ import io.hotshard.cluster.directory.ShardRecord;
  */
 final class SpareShardProof {
     /** A shard that the worker cannot reach is not assigned, used and released within this time. */
-    private static final long MAX_OBSERVATION_GAP_NS = 5_000_000_000L;
+    static final long MAX_OBSERVATION_GAP_NS = 5_000_000_000L;
 
     /** An available shard has a newer barrier. */
     private static final long MIN_BARRIER_AGE_NS = 1_000_000_000;
@@ -25,6 +27,32 @@ final class SpareShardProof {
 
     SpareShardProof(int shardId) {
         this.shardId = shardId;
+    }
+
+    /** Returns whether state shows the shard as spare, and it has been so since an observation of knownVersion elapsedNs ago. */
+    static boolean isStillSpare(ClusterState state, int shardId, long knownVersion, long elapsedNs) {
+        return isSpare(state, shardId)
+                && (elapsedNs < MAX_OBSERVATION_GAP_NS || state.getShardVersion(shardId) == knownVersion);
+    }
+
+    static boolean isSpare(ClusterState state, int shardId) {
+        ShardRecord shard = state.findShard(shardId);
+        return shard != null && shard.isSpare();
+    }
+
+    /** Returns what a later worker needs to continue the proof. */
+    Optional<SpareVersion> findSpareVersion() {
+        return isValid && shardVersion != NO_VERSION
+                ? Optional.of(new SpareVersion(shardId, shardVersion))
+                : Optional.empty();
+    }
+
+    /** Continues the proof of an earlier worker, which can have stopped long ago. */
+    void resumeProof(SpareVersion stored, long nowNs) {
+        isValid = true;
+        shardVersion = stored.shardVersion();
+        barrierNs = nowNs - MAX_OBSERVATION_GAP_NS;
+        observationNs = barrierNs;
     }
 
     /** Returns whether the shard may have been unused since its last archived barrier. */
@@ -50,14 +78,15 @@ final class SpareShardProof {
 
     /** Returns whether the shard is unreachable, and was unused until state was fetched at fetchedNs. */
     boolean recordState(ClusterState state, long fetchedNs) {
-        if (!isValid || fetchedNs - barrierNs < MIN_BARRIER_AGE_NS) {
+        if (!isValid) {
             return false;
         }
-        ShardRecord shard = state.findShard(shardId);
-        isValid = shard != null
-                && shard.isSpare()
-                && (fetchedNs - observationNs < MAX_OBSERVATION_GAP_NS
-                        || state.getShardVersion(shardId) == shardVersion);
+        if (fetchedNs - barrierNs < MIN_BARRIER_AGE_NS) {
+            boolean isProven = isSpare(state, shardId) && barrierNs - fetchedNs < MAX_OBSERVATION_GAP_NS;
+            shardVersion = isProven ? state.getShardVersion(shardId) : NO_VERSION;
+            return false;
+        }
+        isValid = isStillSpare(state, shardId, shardVersion, fetchedNs - observationNs);
         shardVersion = isValid ? state.getShardVersion(shardId) : NO_VERSION;
         observationNs = fetchedNs;
         return isValid;

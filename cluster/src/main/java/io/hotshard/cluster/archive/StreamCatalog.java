@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param pauses empty if release 0.4.0, which ignores them, has written the catalog
  * @param lastBaseObjectNames the last object of each file of a base that has several; likewise empty
  * @param endedAbandonments those that are no longer in abandonments, since the ID can be used again; likewise empty
+ * @param sparePeriods those in which the worker could not read the shard, oldest first; likewise empty
+ * @param spareVersions the directory versions of the valid {@link SpareShardProof}s of the open chains; likewise empty
  */
 record StreamCatalog(
         int initialShardCount,
@@ -29,17 +31,41 @@ record StreamCatalog(
         List<String> isolatedPartitions,
         List<Pause> pauses,
         List<String> lastBaseObjectNames,
-        List<EndedAbandonment> endedAbandonments) {
+        List<EndedAbandonment> endedAbandonments,
+        List<SparePeriod> sparePeriods,
+        List<SpareVersion> spareVersions) {
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
-    static final StreamCatalog EMPTY = new StreamCatalog(
-            0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+    static final StreamCatalog EMPTY = createInitial(0, List.of());
+
+    static StreamCatalog createInitial(int shardCount, List<Moment> firstUses) {
+        return new StreamCatalog(
+                shardCount,
+                0,
+                List.of(),
+                firstUses,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
+    }
 
     record Moment(long key, long timeMs) {}
 
     /** No cut from startMs through endMs needs the shard. */
     record EndedAbandonment(int shardId, long startMs, long endMs) {}
+
+    /** From startMs through endMs, the shard had no range. A cut can omit it unless it has borrowed rows. */
+    record SparePeriod(int shardId, long startMs, long endMs) {}
+
+    /** The shard has been unused since its chain's last barrier if the directory still has shardVersion for it. */
+    record SpareVersion(int shardId, long shardVersion) {}
 
     /** The function can have been paused at any time from startMs through endMs. */
     record Pause(String functionName, long startMs, long endMs) {}

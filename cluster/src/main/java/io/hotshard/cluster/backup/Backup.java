@@ -16,11 +16,13 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.VerifyingReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -109,8 +111,13 @@ public final class Backup {
             EffectSink output,
             TaskRunner.Task<Integer> afterEffects)
             throws IOException {
-        try (ChangeMerge merge = new ChangeMerge(output, reservesPositions)) {
-            EffectRouter filter = (hash, tableId) -> tableFilter.test(tableId) && isOwner(shard, hash) ? merge : null;
+        Function<EffectSink, EffectRouter> filters =
+                sink -> (hash, tableId) -> tableFilter.test(tableId) && isOwner(shard, hash) ? sink : null;
+        ChangeMerge.Source source = new ChangeMerge.Source(
+                sink -> readScan(shard, batch -> BatchFormat.applyBatch(batch, filters.apply(sink))),
+                sink -> readChanges(shard, batch -> BatchFormat.applyBatch(batch, filters.apply(sink))));
+        try (ChangeMerge merge = new ChangeMerge(output, reservesPositions ? source : null)) {
+            EffectRouter filter = filters.apply(merge);
             TaskRunner.Task<byte[]> firstReader = batch -> {
                 BatchFormat.applyBatch(batch, filter);
                 afterEffects.run(batch.length);
@@ -124,6 +131,8 @@ public final class Backup {
                     afterEffects.run(0);
                 });
             }
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
         }
     }
 

@@ -18,6 +18,9 @@ public interface BackupEnvironment extends TaskRunner {
     /** Returns the state of the directory's leader. Throws unless a majority confirms that leader during the call. */
     ClusterState fetchConfirmedState() throws IOException;
 
+    /** Returns the highest cluster version that a reachable node uses. */
+    int fetchClusterVersion() throws IOException;
+
     /** Omits the nodes that do not report their row memory. */
     List<NodeMemory> fetchNodeMemories() throws IOException;
 

@@ -103,9 +103,13 @@ public record BackupManifest(
                 .toList();
     }
 
-    /** Completes the backup durably and atomically. The content of the other files must be synced. */
-    public void publishFile(FileSystem files) throws IOException {
-        byte[] bytes = Envelope.encodeValue(Codecs.getCodec(BackupManifest.class), this);
+    /**
+     * Completes the backup durably and atomically. The content of the other files must be synced.
+     *
+     * @param clusterVersion the lowest that can read the request results in files
+     */
+    public void publishFile(FileSystem files, int clusterVersion) throws IOException {
+        byte[] bytes = Envelope.encodeValue(Codecs.getCodec(BackupManifest.class), this, clusterVersion);
         new FileAppender(TEMPORARY_FILE_NAME).append(files, bytes, bytes.length);
         files.syncDirectory();
         files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);

@@ -1,11 +1,14 @@
 package io.hotshard.cluster.backup;
 
+import io.hotshard.api.RequestId;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
 import io.hotshard.cluster.backup.BackupMessage.ReadLog;
 import io.hotshard.cluster.backup.BackupMessage.ReadScan;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.BackupMessage.ScanChunk;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
@@ -28,11 +31,17 @@ final class BackupSession {
     private final Log log;
     private final ShardStore store;
     private final ResultScan resultScan;
+    /** That of the rows when resultScan began. A result file can outlive most of its results. */
+    private final long expiryFloorMs;
+
     private final BatchFormat chunk = new BatchFormat();
     private @Nullable RowKey nextKey = new RowKey(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE);
     private @Nullable Consumer<BackupMessage> onChunk;
     private int maxChunkBytes;
     private int chunkRowCount;
+    /** Includes the expired results that the chunk omits. */
+    private int visitedResultCount;
+
     private long nextSequence;
     /** The last entry that the scan has seen. A leader can still undo it. */
     private long scannedIndex;
@@ -45,6 +54,7 @@ final class BackupSession {
         this.log = log;
         this.store = store;
         this.resultScan = store.getResults().openScan(Long.MIN_VALUE, Long.MAX_VALUE);
+        this.expiryFloorMs = ShardMetadata.readExpiryFloorMs(store.getRows(), new ByteWriter());
         this.scannedIndex = replica.getAppliedPosition().index();
         this.copiedIndex = scannedIndex;
     }
@@ -76,18 +86,22 @@ final class BackupSession {
         }
         int startLength = chunk.getLength();
         boolean scansRows = nextKey != null;
+        int startResultCount = visitedResultCount;
         if (nextKey != null) {
             scanRows(nextKey, Math.min(startLength + STEP_BYTES, maxChunkBytes));
         } else {
-            resultScan.visitNextResults(chunk::addResult);
+            resultScan.visitNextResults(this::addUnexpiredResult);
         }
         boolean isLast = nextKey == null && resultScan.isComplete();
-        boolean awaitsDisk = !scansRows && chunk.getLength() == startLength;
+        boolean awaitsDisk = !scansRows && visitedResultCount == startResultCount;
         // A reply waits for at most one read, however small the result files are.
-        if (isLast || chunk.getLength() >= maxChunkBytes || (awaitsDisk && !chunk.isEmpty())) {
+        if (isLast
+                || chunk.getLength() >= maxChunkBytes
+                || (awaitsDisk && (!chunk.isEmpty() || visitedResultCount > 0))) {
             onReply.accept(new ScanChunk(chunk.takeBatch(), chunkRowCount, isLast));
             onChunk = null;
             chunkRowCount = 0;
+            visitedResultCount = 0;
             return false;
         }
         return !awaitsDisk;
@@ -118,6 +132,14 @@ final class BackupSession {
         resultScan.close();
         if (onChunk != null) {
             onChunk.accept(new Refusal(reason));
+        }
+    }
+
+    private void addUnexpiredResult(
+            long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+        visitedResultCount++;
+        if (RequestId.getTimestampMs(requestIdHigh) >= expiryFloorMs) {
+            chunk.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.backup;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
@@ -87,7 +88,11 @@ public final class BackupWriter implements AutoCloseable {
         BackupManifest manifest =
                 new BackupPublisher(cut.listShards()).writeFiles(files, backupId, attachmentsByName, null);
         new Backup(files, manifest, null, environment).verifyFiles(progress, Slice.ALL);
-        manifest.publishFile(files);
+        manifest.publishFile(
+                files,
+                copiesByShardId.values().stream()
+                        .mapToInt(copy -> copy.getImage().getResultClusterVersion())
+                        .reduce(ClusterVersions.V1, Math::max));
         return manifest;
     }
 

@@ -14,6 +14,8 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.engine.move.RestoreStatus.Phase;
+import io.hotshard.engine.request.ResultVersionDetector;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
@@ -49,6 +51,7 @@ public final class Restorer {
     private final RestoreLayout layout;
     private Map<Integer, RestoreStatus> statusesByShardId = Map.of();
     private RestoreId restoreId;
+    private boolean hasCheckedVersion;
 
     public Restorer(BackupEnvironment environment, Backup backup, BackupOptions options) throws IOException {
         long lastId = backup.getManifest().counters().lastId();
@@ -91,6 +94,7 @@ public final class Restorer {
      * entries of an {@link IsolationList}.
      */
     public void createShards(List<String> isolations, Consumer<String> progress) throws IOException {
+        requireReadableResults(Slice.ALL);
         askAllShards(new GetRestoreStatus());
         if (statusesByShardId.values().stream().allMatch(status -> status.phase() == Phase.EMPTY)) {
             new ShardProvisioner(
@@ -120,6 +124,7 @@ public final class Restorer {
         if (isRestored()) {
             throw new IOException("the cluster is not empty: it already has the data of this backup");
         }
+        requireReadableResults(slice.index() == 0 ? Slice.ALL : slice);
         if (slice.index() > 0) {
             waitForPreparation(slice);
         }
@@ -139,6 +144,29 @@ public final class Restorer {
         } catch (IOException e) {
             throw new IOException(e.getMessage() + "\nThe cluster stays unavailable until you repeat the restore.", e);
         }
+    }
+
+    /** Reads the results themselves, since a command of release 0.4.0 does not mark those of a later cluster version. */
+    private void requireReadableResults(Slice slice) throws IOException {
+        if (hasCheckedVersion) {
+            return;
+        }
+        int clusterVersion = client.retryUntilTimeout("the cluster", environment::fetchClusterVersion);
+        if (clusterVersion < ClusterVersions.V3) {
+            environment.runTasks(backup.getManifest().listShards(slice), shard -> {
+                TaskRunner.Task<byte[]> check = batch -> {
+                    int resultVersion = ResultVersionDetector.detectVersion(batch);
+                    if (resultVersion > clusterVersion) {
+                        throw new IOException("the backup has request results of clusterVersion=" + resultVersion
+                                + ", but the cluster has clusterVersion=" + clusterVersion
+                                + "; upgrade its nodes, and run 'hotshard upgrade finalize' first");
+                    }
+                };
+                backup.readScan(shard, check);
+                backup.readChanges(shard, check);
+            });
+        }
+        hasCheckedVersion = true;
     }
 
     /** Only a process that has prepared the cluster pins the first ranges. */

@@ -68,9 +68,12 @@ public final class ShardClient {
 
     /** Other shards can depend on an abandoned shard, but it has no range and no loan. */
     public boolean isAbandoned(int shardId) {
-        Directory current = getDirectory();
-        return shardId < current.getShardCount()
-                && current.getReplicaNodeIds(shardId).isEmpty();
+        return isAbandoned(getDirectory(), shardId);
+    }
+
+    public static boolean isAbandoned(Directory directory, int shardId) {
+        return shardId < directory.getShardCount()
+                && directory.getReplicaNodeIds(shardId).isEmpty();
     }
 
     <R extends BackupMessage> R askReplica(int nodeId, int shardId, BackupMessage request, Class<R> replyType)

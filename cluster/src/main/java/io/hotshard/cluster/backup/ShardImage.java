@@ -10,6 +10,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.loan.LoanSettlement;
 import io.hotshard.engine.move.ImagePart;
+import io.hotshard.engine.request.ResultVersionDetector;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.disk.FileSystem;
@@ -32,6 +33,7 @@ public final class ShardImage implements AutoCloseable {
     private final EffectSink systemSink = new RowStoreSink(systemRows);
     private final BatchOutput scanFile;
     private final BatchOutput changeFile;
+    private final ResultVersionDetector resultVersions = new ResultVersionDetector();
 
     private LogPosition position;
     private boolean isScanned;
@@ -78,6 +80,10 @@ public final class ShardImage implements AutoCloseable {
 
     long getSizeBytes() {
         return scanFile.getSizeBytes() + changeFile.getSizeBytes();
+    }
+
+    int getResultClusterVersion() {
+        return resultVersions.getClusterVersion();
     }
 
     long getChangeBytes() {
@@ -169,6 +175,7 @@ public final class ShardImage implements AutoCloseable {
     }
 
     private void addBatch(byte[] batch, BatchOutput file) throws IOException {
+        resultVersions.addBatch(batch);
         BatchFormat.applyBatch(batch, createRouter(file.getSink(), (_, _) -> systemSink));
         file.flushIfFull();
     }

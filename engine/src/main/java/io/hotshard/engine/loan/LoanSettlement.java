@@ -7,7 +7,9 @@ import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.storage.rows.RowStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Ends one owner's open loans to one borrower, given only the system rows that they have at a consistent cut. */
@@ -27,6 +29,26 @@ public final class LoanSettlement {
                 borrowerRows,
                 ownerShardId,
                 entry -> entry.findCopyAbove(lastLoggedId).ifPresent(loan -> unloggedLoansById.put(loan.loanId, loan)));
+    }
+
+    /** Returns the shards that can have committed changes to the lent rows of an owner with ownerRows. */
+    public static Set<Integer> listBorrowerShardIds(RowStore ownerRows) {
+        Set<Integer> shardIds = new HashSet<>();
+        ownerRows.scanPartition(
+                SystemTables.PARTITION_HASH, SystemTables.LENDING_EPOCHS, 0, 0, (_, _, shardId, _, _, _) -> {
+                    shardIds.add((int) shardId);
+                    return true;
+                });
+        ownerRows.scanPartition(
+                SystemTables.PARTITION_HASH,
+                SystemTables.LOANS,
+                Long.MIN_VALUE,
+                0,
+                (_, _, loanId, _, value, length) -> {
+                    shardIds.add(Loan.decode(loanId, new ByteReader(value, 0, length)).borrowerShardId);
+                    return true;
+                });
+        return shardIds;
     }
 
     /** Passes ownerSink each change that the borrower has committed to a row of the owner, and that the owner lacks. */

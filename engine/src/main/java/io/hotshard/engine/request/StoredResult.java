@@ -102,6 +102,10 @@ final class StoredResult {
                                 && hasFingerprint(call.constructedArguments.legacyFingerprint())));
     }
 
+    boolean hasSipHashes() {
+        return hasSipHashes;
+    }
+
     boolean mayBeLegacy() {
         return !hasTags;
     }

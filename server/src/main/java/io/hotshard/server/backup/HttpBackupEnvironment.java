@@ -13,6 +13,7 @@ import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.admin.StatePoller;
+import io.hotshard.server.admin.UpgradeStatus;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
@@ -49,6 +50,11 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
     @Override
     public ClusterState fetchConfirmedState() throws IOException {
         return admin.fetchConfirmedState(fetchState());
+    }
+
+    @Override
+    public int fetchClusterVersion() throws IOException {
+        return UpgradeStatus.assessSurvey(admin.surveyCluster()).clusterVersion();
     }
 
     @Override

@@ -1,0 +1,148 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.DELETE;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Preconditions.requireState;
+import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.cluster.archive.ApplicationSource;
+import io.hotshard.cluster.archive.Archive;
+import io.hotshard.cluster.archive.ArchiveOptions;
+import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage.ScanChunk;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectRouter;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.protocol.Slice;
+import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedCommand.Interceptor;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A deleted value leaves new backups and the archive. */
+final class BackupErasureTest {
+    private static final int RETENTION_MS = 5_000;
+    private static final String SECRET = "deleted-value-7f3a9c";
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithRetention(RETENTION_MS);
+
+    private final CounterId counter = scenario.getCounterId(HOME, 0);
+    private final SimulatedArchive archive = new SimulatedArchive(scenario.cluster, 1, new SplittableRandom(1));
+    private long workerClockOffsetMs;
+
+    @Test
+    void backupOmitsExpiredResultsThatShareAFileWithLaterOnes() throws IOException {
+        // The result store keeps the first request ID apart from later ones.
+        scenario.cluster.getRequests().executeRequest(INCREMENT, createCommand(""));
+        scenario.cluster.runFor(1_000);
+        for (int count = 0; count < 20; count++) {
+            scenario.cluster.getRequests().executeRequest(INCREMENT, createCommand(""));
+            scenario.cluster.runFor(1_000);
+        }
+        List<Long> timestampsMs = new ArrayList<>();
+        BackupEnvironment environment = MethodWrapper.wrapMethod(
+                BackupEnvironment.class,
+                new ScriptedCommand(scenario.cluster, Interceptor.NONE),
+                "sendRequest",
+                (_, call) -> {
+                    Object reply = call.call();
+                    if (reply instanceof ScanChunk chunk) {
+                        BatchFormat.applyBatch(chunk.batch(), createResultCollector(timestampsMs));
+                    }
+                    return reply;
+                });
+        long floorMs = scenario.cluster.getEvents().getWallTimeMs() - RETENTION_MS;
+
+        SimulatedBackup.takeBackup(environment, ScriptedCommand.OPTIONS, new SplittableRandom(1));
+
+        // The last call logged its floor 1 s earlier.
+        assertEquals(
+                List.of(),
+                timestampsMs.stream().filter(timeMs -> timeMs < floorMs - 2_000).toList());
+        assertEquals(
+                4, timestampsMs.stream().filter(timeMs -> timeMs >= floorMs).count());
+    }
+
+    @ParameterizedTest(name = "clockOffsetMs={0}")
+    @ValueSource(longs = {0, 3_600_000})
+    void archiveDeletesValueAlthoughItsSliceIsIdle(long clockOffsetMs) throws IOException {
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            scenario.cluster.getRequests().executeRequest(INCREMENT, createCommand(SECRET));
+            workerClockOffsetMs = clockOffsetMs;
+            runWorkerRounds(worker, 4);
+            workerClockOffsetMs = 0;
+            scenario.cluster.getRequests().executeRequest(DELETE, createCommand(""));
+            requireState(hasSecret(), "the archive lacks the value");
+        }
+
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 90);
+        }
+
+        assertFalse(hasSecret());
+        long timeMs = scenario.cluster.getEvents().getWallTimeMs() - RETENTION_MS;
+        assertEquals(List.of(), archive.takeCut(timeMs, 0).exportTable(COUNTERS));
+    }
+
+    private ArchiveWorker startWorker() throws IOException {
+        BackupEnvironment environment = new ScriptedCommand(scenario.cluster, Interceptor.NONE);
+        return new ArchiveWorker(
+                Archive.openOrCreateArchive(archive.store, null, null, 1),
+                new ArchiveWorker.Resources(
+                        environment,
+                        environment,
+                        () -> new ApplicationSource.ApplicationFiles(0, Map.of()),
+                        () -> scenario.cluster.getEvents().getWallTimeMs() + workerClockOffsetMs),
+                ArchiveOptions.createDefault(Slice.ALL, RETENTION_MS),
+                environment.getMonotonicNs());
+    }
+
+    private void runWorkerRounds(ArchiveWorker worker, int roundCount) throws IOException {
+        for (int count = 0; count < roundCount; count++) {
+            scenario.cluster.runFor(500);
+            worker.copyBases();
+            worker.archiveLog();
+            worker.deleteUnusedObjects();
+        }
+    }
+
+    private boolean hasSecret() {
+        return archive.store.objectsByName().values().stream()
+                .anyMatch(object -> new String(object, StandardCharsets.ISO_8859_1).contains(SECRET));
+    }
+
+    private static EffectSink createResultCollector(List<Long> timestampsMs) {
+        return new EffectRouter() {
+            @Override
+            public EffectSink selectSink(long partitionHash, int tableId) {
+                return null;
+            }
+
+            @Override
+            public void addResult(
+                    long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+                timestampsMs.add(RequestId.getTimestampMs(requestIdHigh));
+            }
+        };
+    }
+
+    private Command createCommand(String padding) {
+        return new Command(counter.partitionId(), List.of(counter), padding);
+    }
+}
