@@ -7,6 +7,6 @@
 **Fix.** If the shard owned no range at its last archived barrier, and the directory has shown it as spare ever since, its chain follows another shard's barriers (`SpareShardProof`). The abandonment then
 gets the chain's last time. The directory alone is no proof, since the worker can have missed a whole isolation.
 
-**Cost.** One more barrier a second while a slice has a shard without ranges. The proof is in memory, so a worker that starts after the nodes have stopped still waits for their removal.
+**Cost.** One more barrier a second while a slice has a shard without ranges. The proof was in memory, so a worker that started after the nodes had stopped needed [another fix](worker-starts-beside-stopped-spare-shard.md).
 
 **Test.** `ArchiveShardLifecycleTest.archivesEveryTimeWhileTheNodesOfASpareShardAreStopped`.

@@ -6,8 +6,8 @@
 
 **Fix.** A restore sends the scanned value in key order, and the final one replaces it in place, as in 0.4.0. A placeholder would not do, because a change feed of the new cluster delivers the loaded values.
 
-**What remains.** A scanned value that exceeds the final one by more than 128 bytes is still omitted, so that the restore needs no memory for it. Such a row can still enlarge its page,
-which `needsNoMoreMemoryForLargeValuesThatShrinkMuchAfterTheScan` shows as an expected failure.
+**What remained.** A scanned value that exceeded the final one by more than 128 bytes was still omitted, so that the restore needs no memory for it. Such a row could enlarge its page,
+until [a later fix](restore-of-shrunk-rows.md).
 
 **Cost.** These rows are sent twice, and need up to 128 bytes more until the final value arrives. The command's index has 8 bytes more for each changed large row.
 
