@@ -17,4 +17,4 @@ make the worker copy all the others every few seconds.
 
 **Cost.** With the default retention, an idle shard above 2.7 GiB has more bases: one each day.
 
-**Tests.** `BackupErasureTest.archiveDeletesValueAlthoughItsSliceIsIdle`, `ArchiveShardLifecycleTest.deletesExpiredLogWhileTheNodesOfASpareShardAreStopped`.
+**Tests.** `BackupErasureTest.archiveDeletesValueAlthoughItsSliceIsIdle`, `ArchiveShardLifecycleTest.deletesExpiredLogWhileTheNodesOfASpareShardAreStopped`, `CatalogEditorTest`.

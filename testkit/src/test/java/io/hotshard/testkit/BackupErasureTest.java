@@ -4,11 +4,11 @@ import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.DELETE;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Preconditions.requireState;
-import static io.hotshard.testkit.Scenario.HOME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.hotshard.api.RequestId;
+import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.Archive;
 import io.hotshard.cluster.archive.ArchiveOptions;
@@ -39,34 +39,28 @@ final class BackupErasureTest {
     private static final String SECRET = "deleted-value-7f3a9c";
 
     @AutoClose
-    private final Scenario scenario = Scenario.startWithRetention(RETENTION_MS);
+    private final SimulatedCluster cluster = startCluster();
 
-    private final CounterId counter = scenario.getCounterId(HOME, 0);
-    private final SimulatedArchive archive = new SimulatedArchive(scenario.cluster, 1, new SplittableRandom(1));
+    private final CounterId counter = new CounterId(1, 0);
+    private final SimulatedArchive archive = new SimulatedArchive(cluster, 1, new SplittableRandom(1));
     private long workerClockOffsetMs;
 
     @Test
     void backupOmitsExpiredResultsThatShareAFileWithLaterOnes() throws IOException {
-        // The result store keeps the first request ID apart from later ones.
-        scenario.cluster.getRequests().executeRequest(INCREMENT, createCommand(""));
-        scenario.cluster.runFor(1_000);
         for (int count = 0; count < 20; count++) {
-            scenario.cluster.getRequests().executeRequest(INCREMENT, createCommand(""));
-            scenario.cluster.runFor(1_000);
+            cluster.getRequests().executeRequest(INCREMENT, createCommand(""));
+            cluster.runFor(1_000);
         }
         List<Long> timestampsMs = new ArrayList<>();
         BackupEnvironment environment = MethodWrapper.wrapMethod(
-                BackupEnvironment.class,
-                new ScriptedCommand(scenario.cluster, Interceptor.NONE),
-                "sendRequest",
-                (_, call) -> {
+                BackupEnvironment.class, new ScriptedCommand(cluster, Interceptor.NONE), "sendRequest", (_, call) -> {
                     Object reply = call.call();
                     if (reply instanceof ScanChunk chunk) {
                         BatchFormat.applyBatch(chunk.batch(), createResultCollector(timestampsMs));
                     }
                     return reply;
                 });
-        long floorMs = scenario.cluster.getEvents().getWallTimeMs() - RETENTION_MS;
+        long floorMs = cluster.getEvents().getWallTimeMs() - RETENTION_MS;
 
         SimulatedBackup.takeBackup(environment, ScriptedCommand.OPTIONS, new SplittableRandom(1));
 
@@ -83,11 +77,11 @@ final class BackupErasureTest {
     void archiveDeletesValueAlthoughItsSliceIsIdle(long clockOffsetMs) throws IOException {
         try (ArchiveWorker worker = startWorker()) {
             runWorkerRounds(worker, 4);
-            scenario.cluster.getRequests().executeRequest(INCREMENT, createCommand(SECRET));
+            cluster.getRequests().executeRequest(INCREMENT, createCommand(SECRET));
             workerClockOffsetMs = clockOffsetMs;
             runWorkerRounds(worker, 4);
             workerClockOffsetMs = 0;
-            scenario.cluster.getRequests().executeRequest(DELETE, createCommand(""));
+            cluster.getRequests().executeRequest(DELETE, createCommand(""));
             requireState(hasSecret(), "the archive lacks the value");
         }
 
@@ -96,26 +90,37 @@ final class BackupErasureTest {
         }
 
         assertFalse(hasSecret());
-        long timeMs = scenario.cluster.getEvents().getWallTimeMs() - RETENTION_MS;
+        long timeMs = cluster.getEvents().getWallTimeMs() - RETENTION_MS;
         assertEquals(List.of(), archive.takeCut(timeMs, 0).exportTable(COUNTERS));
     }
 
+    /** All of a test's results fit in one file. */
+    private static SimulatedCluster startCluster() {
+        int mib = 1 << 20;
+        ShardOptions options = new ShardOptions(
+                EventQueue.START_WALL_TIME_MS, RETENTION_MS, 64 * mib, 64 * mib, 8 * mib, 0, mib, 4 * mib, 100, 1_000);
+        SimulatedCluster started =
+                new SimulatedCluster(1, new CounterApplication(), new ClusterOptions(1, 2, 1, 1, 0.1, 1, options));
+        started.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        return started;
+    }
+
     private ArchiveWorker startWorker() throws IOException {
-        BackupEnvironment environment = new ScriptedCommand(scenario.cluster, Interceptor.NONE);
+        BackupEnvironment environment = new ScriptedCommand(cluster, Interceptor.NONE);
         return new ArchiveWorker(
                 Archive.openOrCreateArchive(archive.store, null, null, 1),
                 new ArchiveWorker.Resources(
                         environment,
                         environment,
                         () -> new ApplicationSource.ApplicationFiles(0, Map.of()),
-                        () -> scenario.cluster.getEvents().getWallTimeMs() + workerClockOffsetMs),
+                        () -> cluster.getEvents().getWallTimeMs() + workerClockOffsetMs),
                 ArchiveOptions.createDefault(Slice.ALL, RETENTION_MS),
                 environment.getMonotonicNs());
     }
 
     private void runWorkerRounds(ArchiveWorker worker, int roundCount) throws IOException {
         for (int count = 0; count < roundCount; count++) {
-            scenario.cluster.runFor(500);
+            cluster.runFor(500);
             worker.copyBases();
             worker.archiveLog();
             worker.deleteUnusedObjects();
