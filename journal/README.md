@@ -161,6 +161,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One shard's highest rate](measurements/throughput.md)
 - [Tokens, Kafka, the recipes and wrong clocks](measurements/tokens-kafka-recipes-and-clocks.md)
 - [The tour day](measurements/tour-day.md)
+- [Where the time goes in the on-sale](measurements/where-the-time-goes.md)
 
 ## Bugs
 
