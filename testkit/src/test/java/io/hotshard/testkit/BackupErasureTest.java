@@ -98,7 +98,16 @@ final class BackupErasureTest {
     private static SimulatedCluster startCluster() {
         int mib = 1 << 20;
         ShardOptions options = new ShardOptions(
-                EventQueue.START_WALL_TIME_MS, RETENTION_MS, 64 * mib, 64 * mib, 8 * mib, 0, mib, 4 * mib, 100, 1_000);
+                EventQueue.START_WALL_TIME_MS,
+                RETENTION_MS,
+                64L * mib,
+                64L * mib,
+                8L * mib,
+                0,
+                mib,
+                4L * mib,
+                100,
+                1_000);
         SimulatedCluster started =
                 new SimulatedCluster(1, new CounterApplication(), new ClusterOptions(1, 2, 1, 1, 0.1, 1, options));
         started.waitUntilHealthy(Scenario.TIMEOUT_MS);
