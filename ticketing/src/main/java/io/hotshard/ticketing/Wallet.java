@@ -9,7 +9,7 @@ import io.hotshard.api.PartitionId;
  */
 public record Wallet(@PartitionId long fanId, long balanceCents, long refundableCents) {
     Wallet depositCents(long amountCents) {
-        if (amountCents > Long.MAX_VALUE - balanceCents - refundableCents) {
+        if (amountCents > getMaxCreditCents(refundableCents)) {
             throw new InvalidArgumentException(
                     "amountCents=" + amountCents + " would overflow the wallet of fanId=" + fanId);
         }
@@ -27,7 +27,12 @@ public record Wallet(@PartitionId long fanId, long balanceCents, long refundable
     /** If the wallet was deleted after the payment, refundableCents lacks the amount, and only what fits is credited. */
     Wallet refundCents(long amountCents) {
         long newRefundableCents = Math.max(0, refundableCents - amountCents);
-        long creditCents = Math.min(amountCents, Long.MAX_VALUE - balanceCents - newRefundableCents);
+        long creditCents = Math.min(amountCents, getMaxCreditCents(newRefundableCents));
         return new Wallet(fanId, balanceCents + creditCents, newRefundableCents);
+    }
+
+    /** An import can store negative amounts, or amounts whose sum does not fit. */
+    private long getMaxCreditCents(long reservedCents) {
+        return Math.max(0, Long.MAX_VALUE - Math.max(0, balanceCents) - Math.max(0, reservedCents));
     }
 }

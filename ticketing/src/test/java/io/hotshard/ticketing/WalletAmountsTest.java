@@ -1,0 +1,23 @@
+package io.hotshard.ticketing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.hotshard.api.InvalidArgumentException;
+import org.junit.jupiter.api.Test;
+
+/** Wallets with amounts that only an import can store. */
+class WalletAmountsTest {
+    @Test
+    void creditsANegativeBalance() {
+        assertEquals(new Wallet(7, 8_500, 0), new Wallet(7, -500, 9_000).refundCents(9_000));
+        assertEquals(new Wallet(7, -400, 0), new Wallet(7, -500, 0).depositCents(100));
+    }
+
+    @Test
+    void neverOverflowsOrLowersABalance() {
+        Wallet full = new Wallet(7, Long.MAX_VALUE, Long.MAX_VALUE);
+        assertEquals(Long.MAX_VALUE, full.refundCents(100).balanceCents());
+        assertThrows(InvalidArgumentException.class, () -> new Wallet(7, Long.MAX_VALUE, -100).depositCents(50));
+    }
+}
