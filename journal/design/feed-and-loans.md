@@ -68,7 +68,7 @@ the consumer restarts from its last cursor, so that the other shards continue. L
 
 **Loans that always overlap.** A house wallet is lent again in the batch of its return, and would never settle. Without a clock, no cut through overlapping loans is known to respect
 acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends
-its rows only to older calls, as it does for a parked scan, until a batch has ended without a loan. That takes about one loan's duration, and slow loans get a gap only after ten of them.
+its rows only to older calls, as it does for a parked scan, until a batch has ended without a loan. That takes about one loan's duration, and slow loans get a gap only after ten of them, and after the rows that are then lent have returned too.
 It also reports contention, so that a younger call yields the rows that it holds while it waits for another. It gives up after 100 ms or two loans' duration, a timeout that doubles up to 3.2 s, and
 does not try again while an overdue loan is open. After 1 s, the tables without such a loan get samples and gaps of their own, as the tables of a `Locate` do at once. A gap uses only the messages of a scan, so it needs no cluster version. So a borrower that is down costs the other borrowers of that partition one timeout. No executor waits, and local calls are never delayed.
 

@@ -287,6 +287,28 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
         }
     }
 
+    @Test
+    void lendsFreeRowsAfterTheOutagesOfTwoBorrowersOverlap() {
+        HeldFrames homeReturns = holdReturns(HOME);
+        sendIncrement(HOME, counter).awaitResult();
+        scenario.cluster.runFor(1_000);
+        holdReturns(THIRD);
+        sendIncrement(THIRD, receipt).awaitResult();
+        scenario.cluster.runFor(1_000);
+        homeReturns.releaseFrames();
+
+        for (int key = 2; key < 50; key++) {
+            DirectCall call = sendIncrement(HOME, scenario.getCounterId(OWNER, key));
+            scenario.cluster.runFor(200);
+            assertTrue(call.hasResult(), "key=" + key);
+        }
+    }
+
+    private HeldFrames holdReturns(int borrowerShardId) {
+        return network.holdFrames(frame ->
+                frame.isFromShardToShard(borrowerShardId, OWNER) && frame.hasMessage(LoanMessage.Return.class));
+    }
+
     /** Returns the frames that keep OWNER from getting an acknowledged increment of counter. */
     private HeldFrames incrementWithoutReturn() {
         HeldFrames returns = network.holdMessages(LoanMessage.Return.class);

@@ -62,6 +62,9 @@ final class LentPartitions {
         /** How long the old rows took to return. */
         private long loanDurationNs;
 
+        /** Whether a gap is due, and waits only for a second measurement of loanDurationNs. */
+        private boolean isMeasuredAgain;
+
         private long gapTimeoutNs = MIN_GAP_TIMEOUT_NS;
         private long gapDeadlineNs;
         private boolean isSettled;
@@ -287,11 +290,20 @@ final class LentPartitions {
     }
 
     private void startGapIfDue(Sample sample) {
-        long delayNs = Math.clamp(LOAN_DURATIONS_PER_GAP * sample.loanDurationNs, SAMPLE_INTERVAL_NS, MAX_GAP_DELAY_NS);
-        if (sample.gapTimestamp == CallTimestamps.NONE
-                && sample.oldRowCount == 0
-                && sample.lentRowCount > 0
-                && nowNs - sample.startNs >= delayNs) {
+        long delayNs = sample.isMeasuredAgain
+                ? 0
+                : Math.clamp(LOAN_DURATIONS_PER_GAP * sample.loanDurationNs, SAMPLE_INTERVAL_NS, MAX_GAP_DELAY_NS);
+        if (sample.gapTimestamp != CallTimestamps.NONE
+                || sample.oldRowCount > 0
+                || sample.lentRowCount == 0
+                || nowNs - sample.startNs < delayNs) {
+            return;
+        }
+        // A long duration can be one borrower's outage, and the rows that are lent now can belong to another's.
+        sample.isMeasuredAgain = !sample.isMeasuredAgain && 2 * sample.loanDurationNs > MIN_GAP_TIMEOUT_NS;
+        if (sample.isMeasuredAgain) {
+            markRowsOld(sample);
+        } else {
             sample.gapTimestamp = timestamps.issueTimestamp(nowNs).value();
             sample.gapDeadlineNs =
                     nowNs + Math.clamp(2 * sample.loanDurationNs, sample.gapTimeoutNs, MAX_GAP_TIMEOUT_NS);
