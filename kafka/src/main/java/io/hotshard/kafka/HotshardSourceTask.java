@@ -120,7 +120,8 @@ public final class HotshardSourceTask extends SourceTask {
                 settings.topicPrefix() + "." + topicSuffix,
                 Schema.STRING_SCHEMA,
                 key,
-                Schema.OPTIONAL_STRING_SCHEMA,
+                // JsonConverter writes a tombstone only if the schema is null too.
+                value == null ? null : Schema.OPTIONAL_STRING_SCHEMA,
                 value);
     }
 }

@@ -83,6 +83,7 @@ final class HotshardSourceTaskTest {
                     "{\"id\":1,\"email\":\"é\\\"@example.com\"}",
                     records.getFirst().key());
             assertNull(records.getFirst().value());
+            assertNull(records.getFirst().valueSchema(), "JsonConverter would wrap the null value in an envelope");
             assertEquals(List.of(), task.poll());
             assertEquals(List.of(), task.poll());
             assertTrue(assertThrows(ConnectException.class, task::poll)
