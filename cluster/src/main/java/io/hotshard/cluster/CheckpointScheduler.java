@@ -67,7 +67,7 @@ final class CheckpointScheduler {
         this.store = store;
         this.minIntervalBytes = minIntervalBytes;
         this.intervalFactor = intervalFactor;
-        this.ageLimit = new LogAgeLimit(log);
+        this.ageLimit = new LogAgeLimit(replica, log);
         this.budget = budget;
         this.disk = disk;
         this.activity = new LogActivity(log);

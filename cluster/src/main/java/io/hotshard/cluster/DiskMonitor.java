@@ -1,6 +1,8 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.batch.BatchCounters;
 import io.hotshard.replication.DiskState;
+import io.hotshard.replication.Replica;
 import io.hotshard.replication.TransferAdmission;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.checkpoint.StoreSizes;
@@ -9,6 +11,7 @@ import io.hotshard.storage.log.LogListing;
 import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,11 @@ final class DiskMonitor implements TransferAdmission {
     private final Disk disk;
     private final DiskBudget budget;
     private ChangeRetention retention = ChangeRetention.NONE;
-    private LongSupplier wallClock = () -> 0;
+    private LongSupplier confirmedClock = () -> Replica.UNKNOWN_TIME;
+
+    /** The shard's time in the last applied batch, as of the last measurement. */
+    private long batchTimeMs;
+
     private DiskSpace space;
     private DiskState state = DiskState.AVAILABLE;
     private @Nullable String refusal;
@@ -91,10 +98,10 @@ final class DiskMonitor implements TransferAdmission {
         remainingExhaustedMeasurementCount = EXHAUSTION_REPORT_NS / MEASUREMENT_INTERVAL_NS;
     }
 
-    /** newWallClock returns milliseconds. */
-    void setChangeRetention(ChangeRetention newRetention, LongSupplier newWallClock) {
+    /** newConfirmedClock is {@link Replica#getConfirmedTimeMs}. */
+    void setChangeRetention(ChangeRetention newRetention, LongSupplier newConfirmedClock) {
         retention = newRetention;
-        wallClock = newWallClock;
+        confirmedClock = newConfirmedClock;
     }
 
     long getMaxLogAgeMs() {
@@ -125,6 +132,9 @@ final class DiskMonitor implements TransferAdmission {
 
     private void measureDisk() {
         measuring = true;
+        if (!store.isLoadingRows()) {
+            batchTimeMs = BatchCounters.readFrom(store.getRows()).timeMs();
+        }
         measuredWrittenBytes = countWrittenBytes();
         nextMeasurementNs = nowNs + MEASUREMENT_INTERVAL_NS;
         long appendedBytes = log.getAppendedBytes();
@@ -144,6 +154,9 @@ final class DiskMonitor implements TransferAdmission {
             measuredLogBytes = appendedBytes;
             remainingExhaustedMeasurementCount = Math.max(0, remainingExhaustedMeasurementCount - 1);
             updateState(measurement.space());
+            if (!filesRemoved) {
+                expireRetainedLog();
+            }
         });
     }
 
@@ -214,15 +227,21 @@ final class DiskMonitor implements TransferAdmission {
 
     private void limitRetainedLog() {
         RetainedLog retained = log.getRetainedLog();
-        long wallTimeMs = wallClock.getAsLong();
         boolean enabled = retention.durationMs() > 0 && retention.maxNodeBytes() > 0 && !isSpaceNeeded();
-        retained.setEnabled(enabled, wallTimeMs);
-        while ((exceedsRetentionBudget(retained)
-                        || !enabled
-                        || retained.getOldestTimeMs() < wallTimeMs - retention.durationMs())
-                && retained.getOldestTimeMs() != Long.MAX_VALUE) {
+        retained.setEnabled(enabled, Math.max(batchTimeMs, confirmedClock.getAsLong()));
+        while ((exceedsRetentionBudget(retained) || !enabled) && retained.getOldestTimeMs() != Long.MAX_VALUE) {
             retained.releaseOldestSegment();
         }
+    }
+
+    /** This node's wall clock has no effect, because it can be wrong in either direction. */
+    private void expireRetainedLog() {
+        long monotonicMs = TimeUnit.NANOSECONDS.toMillis(nowNs);
+        long confirmedTimeMs = confirmedClock.getAsLong();
+        if (confirmedTimeMs != Replica.UNKNOWN_TIME) {
+            log.getRetainedLog().dateRecoveredSegments(monotonicMs, confirmedTimeMs, batchTimeMs);
+        }
+        log.getRetainedLog().releaseExpiredSegments(monotonicMs, retention.durationMs());
     }
 
     private boolean exceedsRetentionBudget(RetainedLog retained) {

@@ -1,35 +1,92 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.replication.Replica;
+import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.SegmentedLog;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Periodically ends the log's last segment and asks for a checkpoint, so that a shard with few writes also compacts its deleted
- * values. See journal/design/delete-partition.md.
+ * Periodically ends the log's files and asks for a checkpoint, so that a shard with few writes also compacts its deleted
+ * values. The first interval after an opening starts at the log's first batch. See journal/design/delete-partition.md.
  */
 final class LogAgeLimit {
+    private static final int READ_BYTES = 4096;
+
+    private final Replica replica;
     private final SegmentedLog log;
     private @Nullable Long intervalStartNs;
 
-    /** The last entry of the segment that it has ended last. */
+    /** The last entry of the files that it has ended last. */
     private long requiredIndex;
 
-    LogAgeLimit(SegmentedLog log) {
+    private boolean isFirstInterval = true;
+
+    /** The shard's time in the log's first batch, or null until that has been read. */
+    private @Nullable Long firstBatchTimeMs;
+
+    /** The log has no batch through this index. */
+    private long searchedIndex;
+
+    private boolean reading;
+
+    LogAgeLimit(Replica replica, SegmentedLog log) {
+        this.replica = replica;
         this.log = log;
     }
 
     void poll(long nowNs, long intervalMs) {
         if (intervalStartNs == null) {
             intervalStartNs = nowNs;
-        } else if (nowNs - intervalStartNs >= TimeUnit.MILLISECONDS.toNanos(intervalMs)) {
+        }
+        if (isFirstInterval && firstBatchTimeMs == null) {
+            searchFirstBatch();
+        }
+        if (nowNs - intervalStartNs >= TimeUnit.MILLISECONDS.toNanos(intervalMs)
+                || (isFirstInterval && isFirstBatchOlderThan(intervalMs))) {
+            isFirstInterval = false;
             intervalStartNs = nowNs;
             requiredIndex = log.getLastIndex();
-            log.endSegment();
+            log.endFiles();
         }
     }
 
     boolean isCheckpointDue(long checkpointIndex, long appliedIndex) {
         return checkpointIndex < requiredIndex && requiredIndex <= appliedIndex;
+    }
+
+    /** A batch that is as far in the future has an unknown age, and counts as old. */
+    private boolean isFirstBatchOlderThan(long ageMs) {
+        long timeMs = replica.getConfirmedTimeMs();
+        return firstBatchTimeMs != null
+                && timeMs != Replica.UNKNOWN_TIME
+                && Math.abs(timeMs - firstBatchTimeMs) >= ageMs;
+    }
+
+    private void searchFirstBatch() {
+        long fromIndex = Math.max(searchedIndex, log.getStartPosition().index()) + 1;
+        if (!reading && fromIndex <= log.getLastIndex()) {
+            reading = true;
+            log.readEntries(fromIndex, READ_BYTES, this::searchEntries, () -> {
+                reading = false;
+                return true;
+            });
+        }
+    }
+
+    private void searchEntries(List<LogEntry> entries) {
+        reading = false;
+        for (LogEntry entry : entries) {
+            long timeMs = Replica.isBatch(entry)
+                    ? BatchCounters.readFrom(entry.payload()).timeMs()
+                    : 0;
+            if (timeMs != 0) {
+                firstBatchTimeMs = timeMs;
+                return;
+            }
+            searchedIndex = entry.index();
+        }
     }
 }

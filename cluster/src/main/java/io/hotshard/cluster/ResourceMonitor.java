@@ -175,6 +175,11 @@ final class ResourceMonitor implements WriteLimits {
     }
 
     @Override
+    public long getMaxImageAgeMs() {
+        return disk.getMaxLogAgeMs();
+    }
+
+    @Override
     public long getOptionalDiskBytes() {
         return isDiskFull() || disk.isLow() || disk.isSpaceNeeded()
                 ? 0

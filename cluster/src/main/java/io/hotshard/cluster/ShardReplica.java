@@ -82,6 +82,7 @@ public final class ShardReplica implements AutoCloseable {
     private final ShardEngine engine;
     private final Replica replica;
     private final CheckpointScheduler checkpoints;
+    private final ResultPurgeScheduler resultPurges;
     private final LeaderLoad load = new LeaderLoad();
     private final ProgressMonitor progress = new ProgressMonitor();
     private final LeadershipPolicy leadership;
@@ -105,7 +106,7 @@ public final class ShardReplica implements AutoCloseable {
         this.store = store;
         this.disk = new DiskMonitor(
                 shardId, options.minUsableDiskBytes(), log, store, environment.disk(), environment.diskBudget());
-        disk.setChangeRetention(options.changeRetention(), clock::getWallTimeMs);
+        disk.setChangeRetention(options.changeRetention(), this::getConfirmedTimeMs);
         this.resources = new ResourceMonitor(shardId, options, store, disk);
         this.context = new EngineContext(
                 nodeId,
@@ -168,6 +169,7 @@ public final class ShardReplica implements AutoCloseable {
                 environment.random().nextDouble(1, 1.5),
                 environment.diskBudget(),
                 disk);
+        this.resultPurges = new ResultPurgeScheduler(replica, log, store, disk, options.resultRetentionMs());
         this.changes =
                 new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
         this.backups = new BackupService(
@@ -342,6 +344,7 @@ public final class ShardReplica implements AutoCloseable {
         long deadlineNs = engine.poll();
         if (engine.isBetweenBatches()) {
             deadlineNs = Math.min(deadlineNs, Math.min(checkpoints.poll(nowNs), backups.poll(nowNs)));
+            resultPurges.poll(nowNs);
             if (resources.compactRows()) {
                 deadlineNs = Math.min(deadlineNs, nowNs);
             }
@@ -404,9 +407,14 @@ public final class ShardReplica implements AutoCloseable {
     public void updateOptions(ShardOptions options) {
         replica.setElectionTimeoutMs(options.electionTimeoutMs());
         engine.updateSettings(new LeaderSettings(options.resultRetentionMs(), options.hotBorrowerRowsPerSecond()));
+        resultPurges.setRetentionMs(options.resultRetentionMs());
         if (arbiterFiles == null && context.shardId() != DirectoryShard.SHARD_ID) {
-            disk.setChangeRetention(options.changeRetention(), clock::getWallTimeMs);
+            disk.setChangeRetention(options.changeRetention(), this::getConfirmedTimeMs);
         }
+    }
+
+    private long getConfirmedTimeMs() {
+        return replica.getConfirmedTimeMs();
     }
 
     /** Makes this replica yield to a busier leader on thread. Call it before the first poll. */

@@ -36,7 +36,7 @@ final class ConfirmedTime {
         return Math.max(0, readTimeMs() - clock.getWallTimeMs());
     }
 
-    private long readTimeMs() {
+    long readTimeMs() {
         return timeMs == NONE ? NONE : timeMs + TimeUnit.NANOSECONDS.toMillis(clock.readMonotonicNs() - confirmedNs);
     }
 }

@@ -383,6 +383,12 @@ public final class RaftReplica implements Replica {
         return requireLeader().getQuorumClock().readMaxTimeMs();
     }
 
+    @Override
+    public long getConfirmedTimeMs() {
+        long timeMs = context.confirmedTime.readTimeMs();
+        return timeMs == ConfirmedTime.NONE ? UNKNOWN_TIME : timeMs;
+    }
+
     private Leader requireLeader() {
         if (role instanceof Leader leader) {
             return leader;

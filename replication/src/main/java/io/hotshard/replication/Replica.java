@@ -70,6 +70,12 @@ public interface Replica {
     long getMaxClockTimeMs();
 
     /**
+     * Returns the last wall time that a majority of the voters confirmed, advanced by the monotonic clock. It is {@link
+     * #UNKNOWN_TIME} until all voters have reported to a leader since this replica was opened.
+     */
+    long getConfirmedTimeMs();
+
+    /**
      * Starts handing leadership to nodeId, or to the best follower for -1. Returns false if no such follower is
      * reachable, verified and nearly caught up.
      */

@@ -35,8 +35,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The range move of an isolation meets an obstacle. Three nodes host all shards. */
 final class UnfinishedIsolationTest {
@@ -246,7 +244,6 @@ final class UnfinishedIsolationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an abort deletes only the rows", withExceptions = AssertionFailedError.class)
     void deletesCopiedResultsOfCancelledMove() {
         for (int callCount = 0; callCount < 5000; callCount++) {
             runSetup(() -> submitIncrement(partitionId, 0, 0).get().requireResult());

@@ -14,6 +14,34 @@ public record BatchCounters(long timeMs, long lastId, long catalogVersion) {
         return value == null ? NONE : decodeRow(value);
     }
 
+    /** Returns those of a logged batch. */
+    public static BatchCounters readFrom(byte[] batch) {
+        BatchCounters[] counters = {NONE};
+        BatchFormat.applyBatch(batch, new EffectSink() {
+            @Override
+            public void putRow(
+                    long partitionHash,
+                    int tableId,
+                    long firstKey,
+                    long secondKey,
+                    byte[] value,
+                    int offset,
+                    int length) {
+                if (isCountersRow(tableId, firstKey)) {
+                    counters[0] = decodeRow(new ByteReader(value, offset, length));
+                }
+            }
+
+            @Override
+            public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {}
+
+            @Override
+            public void addResult(
+                    long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {}
+        });
+        return counters[0];
+    }
+
     public static boolean isCountersRow(int tableId, long firstKey) {
         return tableId == SystemTables.METADATA && firstKey == MetadataRows.COUNTERS_KEY;
     }

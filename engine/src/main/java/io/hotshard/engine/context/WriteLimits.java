@@ -35,6 +35,9 @@ public interface WriteLimits {
     /** Returns how much disk space the shard can spend on data that it could do without. */
     long getOptionalDiskBytes();
 
+    /** Returns how long the shard can keep an image of rows that it has handed off, which may since have been deleted. */
+    long getMaxImageAgeMs();
+
     /** Returns by how much the rows can grow before there is a growth refusal. */
     long getSpareRowBytes();
 }

@@ -29,6 +29,10 @@ public record ImagePart(long moveId, byte[] batch) {
         return writer.toByteArray();
     }
 
+    static long decodeMoveId(byte[] result, int offset, int length) {
+        return new ByteReader(result, offset + 1, length - 1).readLong();
+    }
+
     static ImagePart decodePart(byte[] result, int offset, int length) {
         ByteReader reader = new ByteReader(result, offset + 1, length - 1);
         return new ImagePart(reader.readLong(), reader.readSizedBytes());

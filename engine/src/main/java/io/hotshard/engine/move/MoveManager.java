@@ -22,6 +22,7 @@ public final class MoveManager {
     private final ArrayDeque<MoveMessage.Broadcast> localMessages = new ArrayDeque<>();
 
     private final Ownership ownership;
+    private final RangeImages images;
     private final RangeCleaner cleaner;
     private final MoveSource source;
     private final MoveDestination destination;
@@ -37,7 +38,7 @@ public final class MoveManager {
     public MoveManager(MoveContext context) {
         ownership = context.ownership();
         links = context.links();
-        RangeImages images = new RangeImages(context);
+        images = new RangeImages(context);
         cleaner = new RangeCleaner(context, images);
         source = new MoveSource(context, cleaner);
         destination = new MoveDestination(context, cleaner);
@@ -136,7 +137,7 @@ public final class MoveManager {
                         && cleaner.isIdle()
                         && imageSender.isIdle()
                         && !ownership.isRecovering()
-                ? Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs())
+                ? Math.min(Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs()), images.getNextAgeCheckNs())
                 : nextStepNs;
     }
 
@@ -148,6 +149,7 @@ public final class MoveManager {
             recovery.continueRecovery(nowNs);
         } else {
             conflicts.requestDueReports(nowNs);
+            images.abandonOldImages(nowNs);
         }
         while (!parkedMessages.isEmpty() && !ownership.isRecovering()) {
             ParkedMessage parked = parkedMessages.removeFirst();

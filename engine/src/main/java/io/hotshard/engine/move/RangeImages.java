@@ -1,42 +1,101 @@
 package io.hotshard.engine.move;
 
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.move.MoveTable.Image;
 import io.hotshard.engine.move.MoveTable.Images;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps an image of each range that this shard has handed off, for a new owner that loses the move. The rows go to the
- * result store, in parts, as they are deleted. So they take no row memory, and expire with the range's results.
+ * result store, in parts, as they are deleted. So they take no row memory. They expire with the range's results, unless the
+ * image is abandoned earlier, which makes them {@link ObsoleteResults}.
  */
 final class RangeImages {
     private static final Logger LOGGER = LoggerFactory.getLogger(RangeImages.class);
     private static final int MAX_IMAGE_COUNT = 128;
+
+    /** An abandoned image stays listed, so that every replica deletes its parts. */
+    private static final int MAX_LISTED_COUNT = 2 * MAX_IMAGE_COUNT;
+
     private static final long MAX_TOTAL_BYTES = 1L << 30;
+    private static final long AGE_CHECK_INTERVAL_NS = 1_000_000_000;
 
     private final MoveContext context;
     private final List<Image> images = new ArrayList<>();
+
+    /** When this leader first checked the age of each move's image. */
+    private final Map<Long, Long> firstCheckNsByMoveId = new HashMap<>();
+
+    private long nextAgeCheckNs = Long.MAX_VALUE;
 
     RangeImages(MoveContext context) {
         this.context = context;
         Images stored = context.table().readRecord(Images.class);
         if (stored != null) {
             images.addAll(stored.images());
+            nextAgeCheckNs = 0;
         }
     }
 
     /** range.shardId is the destination. */
     void startImage(ShardRange range, long moveId) {
         images.removeIf(this::isExpired);
-        if (images.size() == MAX_IMAGE_COUNT) {
+        if (images.size() >= MAX_LISTED_COUNT) {
             images.removeFirst();
         }
+        if (images.size() >= MAX_IMAGE_COUNT) {
+            abandonImage(images.size() - MAX_IMAGE_COUNT);
+        }
+        nextAgeCheckNs = 0;
         images.add(new Image(range, moveId, context.metadata().getTimeMs(), 0, Image.Phase.WRITING));
         logImages();
+    }
+
+    long getNextAgeCheckNs() {
+        return nextAgeCheckNs;
+    }
+
+    /** Abandons the images that have reached their maximum age. */
+    void abandonOldImages(long nowNs) {
+        if (nowNs < nextAgeCheckNs) {
+            return;
+        }
+        List<Image> previousImages = List.copyOf(images);
+        for (int index = 0; index < images.size(); index++) {
+            if (isUsable(images.get(index))
+                    && getAgeMs(images.get(index), nowNs) >= context.limits().getMaxImageAgeMs()) {
+                abandonImage(index);
+            }
+        }
+        if (!images.equals(previousImages)) {
+            logImages();
+        }
+        List<Long> moveIds =
+                images.stream().filter(this::isUsable).map(Image::moveId).toList();
+        firstCheckNsByMoveId.keySet().retainAll(moveIds);
+        nextAgeCheckNs = moveIds.isEmpty() ? Long.MAX_VALUE : nowNs + AGE_CHECK_INTERVAL_NS;
+    }
+
+    /** An image can become the only copy, so clocks that jump ahead age it no faster than they expire results. */
+    private long getAgeMs(Image image, long nowNs) {
+        ShardMetadata metadata = context.metadata();
+        long timeMs = Math.min(
+                metadata.getTimeMs(),
+                metadata.getExpiryFloorMs() + metadata.getRetentions().retentionMs());
+        long checkedNs = nowNs - firstCheckNsByMoveId.computeIfAbsent(image.moveId(), _ -> nowNs);
+        return Math.max(timeMs - image.timestampMs(), TimeUnit.NANOSECONDS.toMillis(checkedNs));
+    }
+
+    private void abandonImage(int index) {
+        images.set(index, images.get(index).withProgress(0, Image.Phase.ABANDONED));
     }
 
     /** Returns whether the rows of range must be passed to {@link #addRows} as they are deleted. */
@@ -48,13 +107,16 @@ final class RangeImages {
     void addRows(ShardRange range, byte[] batch) {
         int index = findWritingIndex(range);
         Image image = images.get(index);
-        long totalBytes =
-                batch.length + images.stream().mapToLong(Image::byteCount).sum();
+        long totalBytes = batch.length
+                + images.stream()
+                        .filter(this::isUsable)
+                        .mapToLong(Image::byteCount)
+                        .sum();
         long maxBytes = Math.min(MAX_TOTAL_BYTES, context.limits().getOptionalDiskBytes());
         if (totalBytes > maxBytes) {
             LOGGER.warn(
                     "Keeping no image of the moved {}: totalBytes={} exceeds maxBytes={}", range, totalBytes, maxBytes);
-            images.set(index, image.withProgress(0, Image.Phase.ABANDONED));
+            abandonImage(index);
         } else {
             // With the range's present epoch, a part is as stale as its results, and no later move copies it.
             byte epoch = context.ownership().getResultEpochs().getEpoch(range.firstHash());

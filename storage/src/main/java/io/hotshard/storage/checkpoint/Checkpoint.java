@@ -5,6 +5,7 @@ import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A checkpoint whose contents are known, with the reference counts of its files. */
 record Checkpoint(
@@ -51,6 +52,13 @@ record Checkpoint(
                 .filter(file -> file.getDescriptor().maxTimestampMs() >= timestampMs)
                 .toList();
         return new Checkpoint(startPosition, endPosition, resultsIndex, metadata, rowsFiles, remainingFiles);
+    }
+
+    Checkpoint withResultCopies(Map<ResultFile, ResultFile> copiesBySource) {
+        List<ResultFile> files = resultFiles.stream()
+                .map(file -> copiesBySource.getOrDefault(file, file))
+                .toList();
+        return new Checkpoint(startPosition, endPosition, resultsIndex, metadata, rowsFiles, files);
     }
 
     long estimateManifestBytes() {

@@ -7,12 +7,15 @@ import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.ObsoleteFiles;
 import io.hotshard.storage.files.SharedFile;
 import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultFile;
+import io.hotshard.storage.results.ResultSelector;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.results.SpillingResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -239,6 +242,24 @@ public final class CheckpointedShardStore implements ShardStore {
         if (unexpired.resultFiles().size() < durableCheckpoint.resultFiles().size()) {
             unexpired.retainFiles();
             publishCheckpoint(unexpired);
+        }
+    }
+
+    @Override
+    public void purgeResults(List<ResultSelector> selectors, long maxDelayMs) {
+        List<ResultFile> checkpointFiles =
+                durableCheckpoint == null || writer != null ? List.of() : durableCheckpoint.resultFiles();
+        results.purgeResults(selectors, maxDelayMs, checkpointFiles, this::replaceResultFiles);
+    }
+
+    /** During another checkpoint it has no effect, and a later step copies the files again. */
+    private void replaceResultFiles(Map<ResultFile, ResultFile> copiesBySource) {
+        if (durableCheckpoint != null
+                && !isCheckpointInProgress()
+                && durableCheckpoint.resultFiles().stream().anyMatch(copiesBySource::containsKey)) {
+            Checkpoint purged = durableCheckpoint.withResultCopies(copiesBySource);
+            purged.retainFiles();
+            publishCheckpoint(purged);
         }
     }
 

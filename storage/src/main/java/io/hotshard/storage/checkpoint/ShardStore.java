@@ -1,8 +1,10 @@
 package io.hotshard.storage.checkpoint;
 
 import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultSelector;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
+import java.util.List;
 
 /**
  * One shard's rows and request results, and their checkpoints. No method blocks. Shard thread only.
@@ -70,6 +72,14 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
      * counts as a checkpoint in progress, and has no effect during another.
      */
     void deleteExpiredResultFiles();
+
+    /**
+     * Does one step, between batches, of rewriting the result files that have results which selectors select, or which are more
+     * than maxDelayMs below the expiry floor. The durable checkpoint then gets a new manifest, as above.
+     *
+     * @param selectors must follow from committed entries
+     */
+    void purgeResults(List<ResultSelector> selectors, long maxDelayMs);
 
     /** Frees the memory. No disk task may be running. */
     @Override

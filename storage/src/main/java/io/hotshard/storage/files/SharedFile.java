@@ -2,6 +2,7 @@ package io.hotshard.storage.files;
 
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.OptionalReads;
 import java.io.IOException;
 import java.util.function.Consumer;
 
@@ -44,6 +45,21 @@ public final class SharedFile {
         checkReferenced();
         isCreated = true;
         disk.submit(Disk.Queue.BACKGROUND, task, onCompleted);
+    }
+
+    /** Submits a BACKGROUND task that may write this file from others. If one is unreadable, onReadError runs and the replica continues. */
+    public <T> void submitOptionalWrite(Disk.Task<T> task, Consumer<T> onCompleted, Runnable onReadError) {
+        checkReferenced();
+        isCreated = true;
+        Disk.Task<T> write = files -> {
+            // The deletion needs a file.
+            files.createFile(name).close();
+            return task.run(files);
+        };
+        OptionalReads.submitRead(disk, Disk.Queue.BACKGROUND, write, onCompleted, () -> {
+            onReadError.run();
+            return true;
+        });
     }
 
     public void retain() {

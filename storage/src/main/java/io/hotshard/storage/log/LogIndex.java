@@ -140,6 +140,14 @@ final class LogIndex {
         return removed;
     }
 
+    /** Removes and returns all segments of a log without entries. */
+    List<Segment> removeEmptySegments() {
+        assert getLastIndex() == getStartPosition().index() : "the log has entries through index=" + getLastIndex();
+        List<Segment> removed = List.copyOf(segments);
+        segments.clear();
+        return removed;
+    }
+
     void checkRange(long index, long minIndex) {
         if (index < minIndex || index > getLastIndex()) {
             throw new IllegalStateException("index=" + index + " is outside " + minIndex + ".." + getLastIndex());

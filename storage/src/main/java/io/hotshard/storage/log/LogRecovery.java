@@ -79,6 +79,7 @@ final class LogRecovery {
             new VoteFile(vote.hardState(), true).write(files);
         }
         sealLastSegment();
+        truncateSegments();
         deleteUnusedFiles(fileNames, intact);
         if (!intact || durableEndDamaged) {
             // The repaired log uses the lost sequences again, and a torn file would make the next torn group look
@@ -219,6 +220,17 @@ final class LogRecovery {
             file.write(lastGroupOffset, ByteBuffer.wrap(lastGroup.toByteArray()));
             file.truncate(endOffset);
             file.sync();
+        }
+    }
+
+    /** Cuts off the records of earlier segments in reused files, whose age is no longer known. */
+    private void truncateSegments() throws IOException {
+        for (Segment segment : index.getSegments()) {
+            try (OpenFile file = files.openFile(segment.getFileName())) {
+                if (file.getSize() > segment.getEndOffset()) {
+                    file.truncate(segment.getEndOffset());
+                }
+            }
         }
     }
 

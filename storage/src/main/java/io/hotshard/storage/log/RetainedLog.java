@@ -4,6 +4,7 @@ import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,12 @@ public final class RetainedLog {
     /** The segments whose files have yet to get their names. */
     private final Set<RetainedSegment> convertingSegments = new HashSet<>();
 
+    /** The monotonic time by which each segment had been compacted. A segment is absent until its first expiry check. */
+    private final Map<RetainedSegment, Long> compactionTimesMs = new HashMap<>();
+
+    /** The segments of earlier openings, until {@link #dateRecoveredSegments}. */
+    private final Set<RetainedSegment> undatedSegments = new HashSet<>();
+
     private long sizeBytes;
     private long renamingBytes;
     private boolean enabled;
@@ -47,6 +54,7 @@ public final class RetainedLog {
             RetainedSegment segment = RetainedSegment.describeFile(disk.getFileSystem(), fileName);
             if (segment != null) {
                 addSegment(segment);
+                undatedSegments.add(segment);
             }
         }
     }
@@ -104,6 +112,33 @@ public final class RetainedLog {
         disk.submit(Disk.Queue.READ, read, Runnable::run);
     }
 
+    /**
+     * Counts the time before this opening toward the age of the segments that it has found. Only the first call has an effect.
+     *
+     * @param timeMs the wall time at monotonicMs
+     * @param lastEntryTimeMs at least the wall time of each retained entry; it replaces a segment's time that is after timeMs
+     */
+    public void dateRecoveredSegments(long monotonicMs, long timeMs, long lastEntryTimeMs) {
+        for (RetainedSegment segment : undatedSegments) {
+            long ageMs = timeMs - (segment.timeMs() > timeMs ? lastEntryTimeMs : segment.timeMs());
+            compactionTimesMs.merge(segment, monotonicMs - Math.max(0, ageMs), Math::min);
+        }
+        undatedSegments.clear();
+    }
+
+    /** Releases the segments through the last one that was compacted more than durationMs before monotonicMs. */
+    public void releaseExpiredSegments(long monotonicMs, long durationMs) {
+        long expiredIndex = 0;
+        for (RetainedSegment segment : segmentsByFirstIndex.values()) {
+            if (monotonicMs - compactionTimesMs.computeIfAbsent(segment, _ -> monotonicMs) > durationMs) {
+                expiredIndex = segment.lastIndex();
+            }
+        }
+        while (segmentsByFirstIndex.floorKey(expiredIndex) != null) {
+            releaseOldestSegment();
+        }
+    }
+
     /** Reuses or deletes the first segment's file. */
     public void releaseOldestSegment() {
         releaseSegment(segmentsByFirstIndex.firstEntry().getValue());
@@ -132,6 +167,7 @@ public final class RetainedLog {
     void deleteSegments() throws IOException {
         deleteFiles(disk.getFileSystem());
         segmentsByFirstIndex.clear();
+        undatedSegments.clear();
         sizeBytes = 0;
     }
 
@@ -173,6 +209,7 @@ public final class RetainedLog {
         addSegment(segment);
         convertingSegments.add(segment);
         spareFiles.recordRetainedFile();
+        spareFiles.recordRename(conversion.sourceName(), segment.getFileName());
         Disk.Task<RetainedSegment> task = files -> {
             conversion.convertFile(files);
             return segment;
@@ -187,9 +224,12 @@ public final class RetainedLog {
 
     private void releaseSegment(RetainedSegment segment) {
         segmentsByFirstIndex.remove(segment.firstIndex());
+        compactionTimesMs.remove(segment);
+        undatedSegments.remove(segment);
         sizeBytes -= segment.sizeBytes();
         renamingBytes += segment.sizeBytes();
         SegmentFile spareFile = new SegmentFile(spareFiles.allocateName().name(), true, segment.sizeBytes());
+        spareFiles.recordRename(segment.getFileName(), spareFile.name());
         Disk.Task<SegmentFile> rename = files -> {
             try {
                 files.renameFile(segment.getFileName(), spareFile.name());

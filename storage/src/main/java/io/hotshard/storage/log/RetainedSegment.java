@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * each entry follows its records as a 32-bit integer. So an opening reads none of it, and its entries take no memory.
  *
  * @param endOffset where the records end and the offsets start
- * @param timeMs the wall time of the compaction, which follows that of every entry
+ * @param timeMs the shard's time at the compaction, which is at least that of every entry
  */
 record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long timeMs, int sizeBytes) {
     private static final String NAME_PREFIX = "retained-";

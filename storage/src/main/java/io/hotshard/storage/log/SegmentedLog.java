@@ -343,9 +343,19 @@ public final class SegmentedLog implements Log, AutoCloseable {
         }
     }
 
-    /** Starts a new segment if the last one has entries, so that later ones do not keep those from being compacted. */
-    public void endSegment() {
-        if (getLastSegment().getLastIndex() >= getLastSegment().getFirstIndex()) {
+    /**
+     * Separates all records so far from later ones. A compaction through the present last index then retains or deletes
+     * every file that has one, even beyond the end of a later segment.
+     */
+    public void endFiles() {
+        spareFiles.endReuse();
+        if (getLastSegment().getEndOffset() == SegmentHeader.RECORD_BYTES && !spareFiles.isLastFileReused()) {
+            return;
+        }
+        if (getLastIndex() == getStartPosition().index()) {
+            // No compaction is due, since there is no entry.
+            retireSegments(index.removeEmptySegments(), null);
+        } else {
             queueNewSegment();
             flush();
         }

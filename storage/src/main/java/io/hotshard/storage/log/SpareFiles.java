@@ -9,11 +9,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The files for future segments. Overwriting a file syncs faster than extending it, because the file system has no
- * metadata to commit, so compacted segments are reused and new files are filled with zeros. Shard thread only.
+ * metadata to commit, so compacted segments are reused and new files are filled with zeros.
+ *
+ * <p>A reused file keeps old records beyond its new ones. So it is reused only until the next {@link #endReuse}, and those
+ * records leave the disk no later than the new ones. Shard thread only.
  */
 final class SpareFiles {
     /** One file can be taken while a background step holds the other. */
@@ -49,6 +54,9 @@ final class SpareFiles {
 
     private final ObsoleteFiles obsoleteFiles = new ObsoleteFiles();
 
+    /** The files that have held a segment, but none before the last {@link #endReuse}. */
+    private final Set<String> reusableFileNames = new HashSet<>();
+
     private long nextFileNumber;
     private long averageGroupBytes;
     private long prewriteCreditBytes;
@@ -56,6 +64,7 @@ final class SpareFiles {
     /** The size of the files that would be spare if they were not retained. Groups of any size get these prewritten. */
     private long withheldBytes;
 
+    private boolean lastFileReused;
     private boolean stepRunning;
     private boolean diskNearlyFull;
     private boolean spaceNeeded;
@@ -69,19 +78,46 @@ final class SpareFiles {
 
     /** Returns a fully prewritten file, if the disk has room. Blocks. */
     SegmentFile createFirstFile() throws IOException {
-        return prewrite(disk.getFileSystem(), allocateName(), segmentBytes);
+        SegmentFile file = prewrite(disk.getFileSystem(), allocateName(), segmentBytes);
+        reusableFileNames.add(file.name());
+        return file;
     }
 
     /** Returns the best spare file, or one that the caller must create. */
     SegmentFile takeFile() {
         diskNearlyFull = false;
-        return spareFiles.isEmpty() ? allocateName() : spareFiles.removeFirst();
+        SegmentFile file = spareFiles.isEmpty() ? allocateName() : spareFiles.removeFirst();
+        lastFileReused = !reusableFileNames.add(file.name());
+        return file;
+    }
+
+    /** Returns whether the file that {@link #takeFile} has returned last has records of an earlier segment. */
+    boolean isLastFileReused() {
+        return lastFileReused;
+    }
+
+    void recordRename(String name, String newName) {
+        if (reusableFileNames.remove(name)) {
+            reusableFileNames.add(newName);
+        }
+    }
+
+    /** Deletes each file that has held a segment, now if it is spare and otherwise instead of its reuse. */
+    void endReuse() {
+        for (SegmentFile file : List.copyOf(spareFiles)) {
+            if (reusableFileNames.contains(file.name())) {
+                spareFiles.remove(file);
+                deleteFile(file);
+            }
+        }
+        reusableFileNames.clear();
     }
 
     /** Accepts a file that is durably no part of the log. */
     void recycleFile(SegmentFile file) {
         if (spareFiles.size() < (spaceNeeded ? MIN_FILE_COUNT : MAX_FILE_COUNT)
-                && file.writtenBytes() > segmentBytes / 2) {
+                && file.writtenBytes() > segmentBytes / 2
+                && reusableFileNames.contains(file.name())) {
             addFile(file);
             withheldBytes = Math.max(0, withheldBytes - segmentBytes);
         } else {
@@ -120,6 +156,7 @@ final class SpareFiles {
     }
 
     private void deleteFile(SegmentFile file) {
+        reusableFileNames.remove(file.name());
         SharedFile obsoleteFile = SharedFile.adoptFile(disk, file.name());
         obsoleteFiles.addFile(obsoleteFile, file.writtenBytes());
         obsoleteFile.release();
@@ -156,10 +193,15 @@ final class SpareFiles {
 
     private void submitStep(SegmentFile file, int targetBytes) {
         stepRunning = true;
+        boolean hasRecords = reusableFileNames.contains(file.name());
         disk.submit(Disk.Queue.BACKGROUND, files -> prewrite(files, file, targetBytes), preparedFile -> {
             stepRunning = false;
             diskNearlyFull = preparedFile.writtenBytes() < targetBytes;
-            addFile(preparedFile);
+            if (hasRecords && !reusableFileNames.contains(file.name())) {
+                deleteFile(preparedFile);
+            } else {
+                addFile(preparedFile);
+            }
             prepareFiles();
         });
     }

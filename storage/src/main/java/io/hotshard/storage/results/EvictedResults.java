@@ -7,6 +7,8 @@ import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -120,6 +122,18 @@ final class EvictedResults {
         }
     }
 
+    /** Replaces each file that is a key of copiesBySource, and retains its copy. */
+    void replaceFiles(Map<ResultFile, ResultFile> copiesBySource) {
+        List<ResultFile> sources =
+                files.getFiles().stream().filter(copiesBySource::containsKey).toList();
+        removeFiles(copiesBySource::containsKey);
+        for (ResultFile source : sources) {
+            ResultFile copy = Objects.requireNonNull(copiesBySource.get(source));
+            copy.getFile().retain();
+            addFile(copy);
+        }
+    }
+
     void clear() {
         removeFiles(_ -> true);
     }
@@ -127,20 +141,26 @@ final class EvictedResults {
     private void startMerge(List<ResultFile> sources) {
         merging = true;
         SharedFile target = fileAllocator.allocateFile(FileKind.RESULTS);
-        target.submitWrite(new ResultFileMerge(target.getName(), sources), descriptor -> {
-            merging = false;
-            // A source can have expired, or have been replaced by a checkpoint's files.
-            if (!files.getFiles().containsAll(sources)) {
-                target.release();
-                return;
-            }
-            ResultFile merged = new ResultFile(target, descriptor);
-            if (sources.stream().allMatch(source -> source.isInFilter(filter))) {
-                merged.setFilter(filter);
-            }
-            removeFiles(sources::contains);
-            addFile(merged);
-        });
+        target.submitOptionalWrite(
+                new ResultFileMerge(target.getName(), sources, ResultFilter.NONE),
+                descriptor -> {
+                    merging = false;
+                    // A source can have expired, or have been replaced by a checkpoint's files.
+                    if (!files.getFiles().containsAll(sources)) {
+                        target.release();
+                        return;
+                    }
+                    ResultFile merged = new ResultFile(target, descriptor);
+                    if (sources.stream().allMatch(source -> source.isInFilter(filter))) {
+                        merged.setFilter(filter);
+                    }
+                    removeFiles(sources::contains);
+                    addFile(merged);
+                },
+                () -> {
+                    merging = false;
+                    target.release();
+                });
     }
 
     private void listIfUnfiltered(ResultFile file) {

@@ -2,12 +2,11 @@ package io.hotshard.storage.results;
 
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.OptionalReads;
 import java.io.IOException;
 
 /** A {@link KeyFilter}, and the background tasks that add the keys of result files to it. Shard thread only. */
 final class FilteredFiles {
-    private static final int BLOCKS_PER_READ = 64;
-
     private final Disk disk;
     private final long hashSeed;
     private final KeyFilter filter;
@@ -16,7 +15,7 @@ final class FilteredFiles {
     private long blockCount;
     private boolean busy = true;
 
-    /** onIdle runs after each task. */
+    /** onIdle runs after each successful task. */
     FilteredFiles(Disk disk, long hashSeed, long memoryBytes, Runnable onIdle) {
         this.disk = disk;
         this.hashSeed = hashSeed;
@@ -48,14 +47,22 @@ final class FilteredFiles {
         return blockCount;
     }
 
-    /** file must be written. */
+    /** file must be written. After a read error it stays unfiltered, and onIdle does not run, which would retry at once. */
     void addFile(ResultFile file) {
         busy = true;
-        disk.submit(Disk.Queue.BACKGROUND, files -> addKeys(files, file), addedKeyCount -> {
-            file.setFilter(filter);
-            blockCount += file.getDescriptor().blockCount();
-            finishTask(addedKeyCount);
-        });
+        OptionalReads.submitRead(
+                disk,
+                Disk.Queue.BACKGROUND,
+                files -> addKeys(files, file),
+                addedKeyCount -> {
+                    file.setFilter(filter);
+                    blockCount += file.getDescriptor().blockCount();
+                    finishTask(addedKeyCount);
+                },
+                () -> {
+                    busy = false;
+                    return true;
+                });
     }
 
     private void finishTask(long addedKeyCount) {
@@ -66,16 +73,10 @@ final class FilteredFiles {
 
     private long addKeys(FileSystem files, ResultFile file) throws IOException {
         long[] addedKeyCount = {0};
-        int fileBlockCount = file.getDescriptor().blockCount();
-        for (int firstIndex = 0; firstIndex < fileBlockCount; firstIndex += BLOCKS_PER_READ) {
-            int endIndex = Math.min(firstIndex + BLOCKS_PER_READ, fileBlockCount);
-            for (ResultBlock block : ResultBlock.readBlocks(files, file, firstIndex, endIndex)) {
-                block.visitResults((partitionHash, requestIdHigh, requestIdLow, _, _, _) -> {
-                    filter.addKey(KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow));
-                    addedKeyCount[0]++;
-                });
-            }
-        }
+        ResultBlock.visitFile(files, file, (partitionHash, requestIdHigh, requestIdLow, _, _, _) -> {
+            filter.addKey(KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow));
+            addedKeyCount[0]++;
+        });
         return addedKeyCount[0];
     }
 }

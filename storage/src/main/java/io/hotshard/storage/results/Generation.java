@@ -193,6 +193,10 @@ final class Generation {
         return sizeBytes;
     }
 
+    long getMinTimestampMs() {
+        return minTimestampMs;
+    }
+
     long getMaxTimestampMs() {
         return maxTimestampMs;
     }

@@ -12,6 +12,17 @@ import java.util.List;
 
 /** The verified records of one block of a result file. */
 record ResultBlock(ByteReader records, long baseRequestIdHigh) {
+    private static final int BLOCKS_PER_READ = 64;
+
+    /** Visits all results of a written file. */
+    static void visitFile(FileSystem files, ResultFile file, ResultVisitor visitor) throws IOException {
+        int blockCount = file.getDescriptor().blockCount();
+        for (int firstIndex = 0; firstIndex < blockCount; firstIndex += BLOCKS_PER_READ) {
+            int endIndex = Math.min(firstIndex + BLOCKS_PER_READ, blockCount);
+            readBlocks(files, file, firstIndex, endIndex).forEach(block -> block.visitResults(visitor));
+        }
+    }
+
     /** Reads the blocks from firstIndex up to endIndex of a written file. */
     static List<ResultBlock> readBlocks(FileSystem files, ResultFile resultFile, int firstIndex, int endIndex)
             throws IOException {

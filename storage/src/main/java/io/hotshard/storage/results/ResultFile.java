@@ -1,6 +1,7 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.storage.files.SharedFile;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A result file, which may still be waiting to be written. Shard thread only. */
@@ -9,6 +10,9 @@ public final class ResultFile {
     private @Nullable ResultFileDescriptor descriptor;
     /** The latest filter to which all of this file's keys were added. */
     private @Nullable KeyFilter filter;
+
+    /** Selectors that select none of this file's results. */
+    private List<ResultSelector> appliedSelectors = List.of();
 
     /** descriptor is null if the file is not written yet. */
     public ResultFile(SharedFile file, @Nullable ResultFileDescriptor descriptor) {
@@ -38,6 +42,22 @@ public final class ResultFile {
 
     void setFilter(@Nullable KeyFilter newFilter) {
         filter = newFilter;
+    }
+
+    List<ResultSelector> getAppliedSelectors() {
+        return appliedSelectors;
+    }
+
+    void setAppliedSelectors(List<ResultSelector> selectors) {
+        appliedSelectors = selectors;
+    }
+
+    /** Returns the file that has those results of this one that resultFilter keeps. */
+    ResultFile describeCopy(SharedFile copyFile, ResultFileDescriptor copyDescriptor, ResultFilter resultFilter) {
+        ResultFile copy = new ResultFile(copyFile, copyDescriptor);
+        copy.filter = filter;
+        copy.appliedSelectors = resultFilter.selectors();
+        return copy;
     }
 
     void markWritten(ResultFileDescriptor writtenDescriptor) {

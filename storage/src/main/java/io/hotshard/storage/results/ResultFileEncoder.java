@@ -1,5 +1,6 @@
 package io.hotshard.storage.results;
 
+import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
@@ -21,6 +22,7 @@ final class ResultFileEncoder {
     private final ByteWriter[] windowBlocks;
     private final long[] lastPartitionHashes;
     private int windowStartIndex;
+    private long maxTimestampMs = Long.MIN_VALUE;
 
     ResultFileEncoder(String fileName, long hashSeed, int blockCount, int windowBlockCount, long minTimestampMs) {
         this.appender = new FileAppender(fileName);
@@ -41,6 +43,7 @@ final class ResultFileEncoder {
         if (index < 0 || index >= windowBlocks.length) {
             return;
         }
+        maxTimestampMs = Math.max(maxTimestampMs, RequestId.getTimestampMs(requestIdHigh));
         ByteWriter block = windowBlocks[index];
         boolean hasPartition = block.getLength() == 0 || partitionHash != lastPartitionHashes[index];
         block.writeVarLong(2L * length + (hasPartition ? 1 : 0));
@@ -66,7 +69,7 @@ final class ResultFileEncoder {
         }
     }
 
-    ResultFileDescriptor finishFile(FileSystem files, long maxTimestampMs) throws IOException {
+    ResultFileDescriptor finishFile(FileSystem files) throws IOException {
         blockOffsets.writeInt(getFileOffset());
         output.writeBytes(blockOffsets.getArray(), 0, blockOffsets.getLength());
         appendOutput(files);

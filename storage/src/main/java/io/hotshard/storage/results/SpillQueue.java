@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Writes prefixes of generations to files, each as soon as it is committed. Shard thread only. */
 final class SpillQueue {
-    private record Spill(Generation generation, int endOffset, ResultFile file) {}
+    private record Spill(Generation generation, int endOffset, ResultFile file, ResultFilter filter) {}
 
     private final FileAllocator allocator;
     private final long hashSeed;
@@ -23,13 +23,13 @@ final class SpillQueue {
 
     /**
      * Returns a reference to the file that will hold the present records of generation, except those that are rolled
-     * back first. The generation is pinned until the file is written.
+     * back first or that filter omits. The generation is pinned until the file is written.
      */
-    ResultFile scheduleSpill(Generation generation) {
+    ResultFile scheduleSpill(Generation generation, ResultFilter filter) {
         ResultFile file = new ResultFile(allocator.allocateFile(FileKind.RESULTS), null);
         file.getFile().retain();
         generation.pin();
-        uncommittedSpills.add(new Spill(generation, generation.getUsedBytes(), file));
+        uncommittedSpills.add(new Spill(generation, generation.getUsedBytes(), file, filter));
         submitCommittedSpills();
         return file;
     }
@@ -42,16 +42,17 @@ final class SpillQueue {
             int endOffset = Math.min(spill.endOffset(), spill.generation().getUsedBytes());
             if (endOffset <= spill.generation().getCommittedBytes()) {
                 uncommittedSpills.remove(index);
-                submitSpill(spill.generation(), endOffset, spill.file());
+                submitSpill(spill.generation(), endOffset, spill.file(), spill.filter());
             } else {
                 index++;
             }
         }
     }
 
-    private void submitSpill(Generation generation, int endOffset, ResultFile resultFile) {
+    private void submitSpill(Generation generation, int endOffset, ResultFile resultFile, ResultFilter filter) {
         SharedFile file = resultFile.getFile();
-        ResultFileWriter writer = new ResultFileWriter(file.getName(), generation.getArena(), endOffset, hashSeed);
+        ResultFileWriter writer =
+                new ResultFileWriter(file.getName(), generation.getArena(), endOffset, hashSeed, filter);
         file.submitWrite(writer, descriptor -> {
             resultFile.markWritten(descriptor);
             file.release();

@@ -7,8 +7,10 @@ import io.hotshard.storage.files.FileAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Open: it receives the results of one lane (see {@link LaneSelector}).
- *   <li>Sealed: it is full, and is written to a file once its results are committed.
+ *   <li>Sealed: it is full or has results to purge, and is written to a file once its results are committed.
  *   <li>Evicted: its memory is reused, and only its file remains.
  *   <li>Expired: its file is deleted.
  * </ol>
@@ -41,6 +43,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     private final SpillQueue spillQueue;
     private final EvictedResults evictedResults;
     private final OldIdIndexer oldIdIndexer;
+    private final ResultFilePurger purger;
     private final @Nullable Generation[] openGenerations = new Generation[LaneSelector.LANE_COUNT];
     /** In descending order of maximum timestamp. */
     private final List<SealedGeneration> sealedGenerations = new ArrayList<>();
@@ -54,6 +57,9 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     private long sealedMaxTimestampMs = Long.MIN_VALUE;
     /** At least the timestamp of every result outside the present lane's open generation, files included. */
     private long otherMaxTimestampMs = Long.MIN_VALUE;
+
+    /** Selectors that select no result of an open generation. */
+    private List<ResultSelector> appliedSelectors = List.of();
 
     private long ignoredIndex = -1;
     private long commitIndex;
@@ -78,6 +84,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 evictedResults,
                 () -> sealedGenerations.stream().map(SealedGeneration::file),
                 this::releaseExcessMemory);
+        this.purger = new ResultFilePurger(disk, fileAllocator);
         this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::releaseExcessMemory);
     }
 
@@ -142,7 +149,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         if (isOversized) {
             // It is sealed at once, because an open generation is never evicted and this one can exceed the budget.
             mutableGenerations.add(generation);
-            sealGeneration(generation);
+            sealGeneration(generation, ResultFilter.NONE);
             releaseExcessMemory();
         }
     }
@@ -316,10 +323,48 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             if (generation != null
                     && generation.getUsedBytes() > 0
                     && generation.getMaxTimestampMs() >= expiryFloorMs) {
-                files.add(spillQueue.scheduleSpill(generation));
+                files.add(scheduleSpill(generation, ResultFilter.NONE));
             }
         }
         return files;
+    }
+
+    /**
+     * Does one step, between batches, of removing from files the results that selectors select, and those that are more than
+     * maxDelayMs below the expiry floor. The generations in memory can keep them.
+     *
+     * @param snapshotFiles the files of an earlier snapshot, which are purged too
+     * @param onCopied gets the copy that replaces each purged file, and must retain those that it keeps
+     */
+    public void purgeResults(
+            List<ResultSelector> selectors,
+            long maxDelayMs,
+            List<ResultFile> snapshotFiles,
+            Consumer<Map<ResultFile, ResultFile>> onCopied) {
+        ResultFilter filter = new ResultFilter(expiryFloorMs, selectors);
+        long overdueFloorMs = expiryFloorMs - maxDelayMs;
+        List<ResultSelector> previousSelectors = appliedSelectors;
+        appliedSelectors = selectors;
+        for (int lane = 0; lane < openGenerations.length; lane++) {
+            Generation generation = openGenerations[lane];
+            // A generation that has expired whole is in no snapshot, until it gets another result.
+            if (generation != null
+                    && filter.isDue(
+                            generation.getMinTimestampMs(),
+                            generation.getMaxTimestampMs(),
+                            generation.getMaxTimestampMs() < expiryFloorMs ? expiryFloorMs : overdueFloorMs,
+                            previousSelectors)) {
+                openGenerations[lane] = null;
+                sealGeneration(generation, filter);
+            }
+        }
+        Stream<ResultFile> files = Stream.concat(
+                Stream.concat(evictedResults.getFiles().stream(), snapshotFiles.stream()),
+                sealedGenerations.stream().map(SealedGeneration::file));
+        purger.startStep(files, filter, overdueFloorMs, copiesBySource -> {
+            replaceFiles(copiesBySource);
+            onCopied.accept(copiesBySource);
+        });
     }
 
     /** Replaces all results with those of files, which must be written, and retains each file. */
@@ -339,6 +384,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             evictedResults.addFile(file);
         }
         otherMaxTimestampMs = evictedResults.getMaxTimestampMs();
+        appliedSelectors = List.of();
         commitIndex = 0;
         expiryFloorMs = 0;
     }
@@ -399,7 +445,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         openGenerations[lane] = generation;
         mutableGenerations.add(generation);
         if (fullGeneration != null) {
-            sealGeneration(fullGeneration);
+            sealGeneration(fullGeneration, ResultFilter.NONE);
         } else {
             // A shard's replicas store the same results, and would otherwise all spill at the same times.
             generation.reduceCapacity(hashSeed);
@@ -407,7 +453,26 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         return generation;
     }
 
-    private void sealGeneration(Generation generation) {
+    private ResultFile scheduleSpill(Generation generation, ResultFilter filter) {
+        ResultFile file = spillQueue.scheduleSpill(generation, filter);
+        file.setAppliedSelectors(appliedSelectors);
+        return file;
+    }
+
+    private void replaceFiles(Map<ResultFile, ResultFile> copiesBySource) {
+        evictedResults.replaceFiles(copiesBySource);
+        sealedGenerations.replaceAll(entry -> {
+            ResultFile copy = copiesBySource.get(entry.file());
+            if (copy == null) {
+                return entry;
+            }
+            copy.getFile().retain();
+            entry.file().getFile().release();
+            return new SealedGeneration(entry.generation(), copy);
+        });
+    }
+
+    private void sealGeneration(Generation generation, ResultFilter filter) {
         if (generation.getCommittedBytes() == generation.getUsedBytes()) {
             mutableGenerations.remove(generation);
         }
@@ -416,7 +481,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 && sealedGenerations.get(index).generation().getMaxTimestampMs() > generation.getMaxTimestampMs()) {
             index++;
         }
-        sealedGenerations.add(index, new SealedGeneration(generation, spillQueue.scheduleSpill(generation)));
+        sealedGenerations.add(index, new SealedGeneration(generation, scheduleSpill(generation, filter)));
         sealedMaxTimestampMs = Math.max(sealedMaxTimestampMs, generation.getMaxTimestampMs());
         otherMaxTimestampMs = Math.max(otherMaxTimestampMs, sealedMaxTimestampMs);
     }

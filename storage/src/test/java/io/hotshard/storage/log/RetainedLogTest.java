@@ -1,5 +1,6 @@
 package io.hotshard.storage.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +9,7 @@ import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -96,6 +98,46 @@ class RetainedLogTest {
         assertEquals(fileNames, files.listFiles());
         assertFalse(log.getRetainedLog().containsEntry(1));
         assertFalse(openLog(SEGMENT_BYTES).wasDamaged());
+    }
+
+    @Test
+    void expiresSegmentsWithATimeInTheFuture() throws IOException {
+        log.getRetainedLog().setEnabled(true, 1_000_000);
+        appendEntries(1, 50, 200);
+        compactLog();
+        log = openLog(SEGMENT_BYTES);
+        RetainedLog retained = log.getRetainedLog();
+
+        retained.dateRecoveredSegments(0, 5000, 4200);
+        retained.releaseExpiredSegments(200, 1000);
+        assertTrue(retained.containsEntry(1));
+        retained.releaseExpiredSegments(201, 1000);
+        assertEquals(0, retained.getSizeBytes());
+    }
+
+    @Test
+    void deletesReusedFilesOfALogWithoutEntries() throws IOException {
+        log.getRetainedLog().setEnabled(false, 7);
+        byte[] payload = new byte[200];
+        Arrays.fill(payload, (byte) 'x');
+        for (int round = 0; round < 3; round++) {
+            for (int count = 0; count < 50; count++) {
+                log.append(new LogEntry(1, log.getLastIndex() + 1, 0, payload));
+                log.flush();
+                disk.runUntilIdle();
+            }
+            compactLog();
+        }
+
+        log.endFiles();
+        disk.runUntilIdle();
+
+        files.copyFiles()
+                .forEach((name, bytes) -> assertFalse(new String(bytes, ISO_8859_1).contains("x".repeat(200)), name));
+        files.losePower();
+        log = openLog(SEGMENT_BYTES);
+        assertFalse(log.wasDamaged());
+        assertEquals(new LogPosition(1, 150), log.getStartPosition());
     }
 
     @Test

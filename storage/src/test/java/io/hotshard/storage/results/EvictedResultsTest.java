@@ -34,7 +34,8 @@ final class EvictedResultsTest {
     private static final int FILTER_BYTES = 64 * 1024;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final ManualDisk disk = new ManualDisk(new MemoryFileSystem(1));
+    private final MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+    private final ManualDisk disk = new ManualDisk(fileSystem);
     private final FileAllocator fileAllocator = new FileAllocator(disk, 0);
     private final EvictedResults results = new EvictedResults(disk, fileAllocator);
     private final Map<RequestId, byte[]> expectedResults = new LinkedHashMap<>();
@@ -109,6 +110,25 @@ final class EvictedResultsTest {
         assertEquals(List.of(), results.getUnfilteredFiles());
     }
 
+    @Test
+    void repeatsFilteringAndMergeAfterReadError() throws IOException {
+        addFiles(FILES_PER_MERGE);
+        ResultFile file = results.getFiles().getFirst();
+        FilteredFiles filteredFiles = installFilter();
+        fileSystem.failReads(file.getFile().getName());
+        filteredFiles.addFile(file);
+        results.mergeFiles(START_MS, Integer.MAX_VALUE);
+        disk.runUntilIdle();
+        fileSystem.cancelReadFailures();
+        assertEquals(FILES_PER_MERGE, fileSystem.listFiles().size());
+        assertEquals(FILES_PER_MERGE, results.getUnfilteredFiles().size());
+
+        filteredFiles.addFile(file);
+        results.mergeFiles(START_MS, Integer.MAX_VALUE);
+        assertResultsAtEachStep();
+        assertEquals(1, results.getFiles().size());
+    }
+
     private FilteredFiles installFilter() {
         FilteredFiles filteredFiles =
                 new FilteredFiles(disk, HASH_SEED, FILTER_BYTES, () -> results.setFilter(filters.getLast()));
@@ -142,7 +162,7 @@ final class EvictedResultsTest {
         target.submitWrite(
                 files -> {
                     encoder.finishWindow(files);
-                    return encoder.finishFile(files, maxTimestampMs);
+                    return encoder.finishFile(files);
                 },
                 file::markWritten);
         disk.runUntilIdle();
