@@ -67,7 +67,7 @@ final class CheckpointScheduler {
         this.store = store;
         this.minIntervalBytes = minIntervalBytes;
         this.intervalFactor = intervalFactor;
-        this.ageLimit = new LogAgeLimit(replica, log);
+        this.ageLimit = new LogAgeLimit(log);
         this.budget = budget;
         this.disk = disk;
         this.activity = new LogActivity(log);
@@ -92,7 +92,7 @@ final class CheckpointScheduler {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
             if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
-                ageLimit.poll(nowNs, (long) (disk.getMaxLogAgeMs() / intervalFactor));
+                ageLimit.poll(nowNs, disk.estimateTimeMs(), (long) (disk.getMaxLogAgeMs() / intervalFactor));
             }
         }
         boolean isRunning = store.isCheckpointInProgress()

@@ -43,6 +43,7 @@ final class DiskMonitor implements TransferAdmission {
     private final Disk disk;
     private final DiskBudget budget;
     private ChangeRetention retention = ChangeRetention.NONE;
+    private LongSupplier wallClock = () -> 0;
     private LongSupplier confirmedClock = () -> Replica.UNKNOWN_TIME;
 
     /** The shard's time in the last applied batch, as of the last measurement. */
@@ -98,10 +99,20 @@ final class DiskMonitor implements TransferAdmission {
         remainingExhaustedMeasurementCount = EXHAUSTION_REPORT_NS / MEASUREMENT_INTERVAL_NS;
     }
 
-    /** newConfirmedClock is {@link Replica#getConfirmedTimeMs}. */
-    void setChangeRetention(ChangeRetention newRetention, LongSupplier newConfirmedClock) {
+    void setChangeRetention(ChangeRetention newRetention) {
         retention = newRetention;
+    }
+
+    /** Both return milliseconds. newConfirmedClock is {@link Replica#getConfirmedTimeMs}. */
+    void setClocks(LongSupplier newWallClock, LongSupplier newConfirmedClock) {
+        wallClock = newWallClock;
         confirmedClock = newConfirmedClock;
+    }
+
+    /** Returns the confirmed time, or while there is none, this node's wall time. */
+    long estimateTimeMs() {
+        long confirmedTimeMs = confirmedClock.getAsLong();
+        return confirmedTimeMs == Replica.UNKNOWN_TIME ? wallClock.getAsLong() : confirmedTimeMs;
     }
 
     long getMaxLogAgeMs() {
@@ -234,14 +245,18 @@ final class DiskMonitor implements TransferAdmission {
         }
     }
 
-    /** This node's wall clock has no effect, because it can be wrong in either direction. */
+    /** This node's wall clock alone expires nothing, because it can be wrong. While a voter is down, no time may be confirmed. */
     private void expireRetainedLog() {
         long monotonicMs = TimeUnit.NANOSECONDS.toMillis(nowNs);
         long confirmedTimeMs = confirmedClock.getAsLong();
-        if (confirmedTimeMs != Replica.UNKNOWN_TIME) {
-            log.getRetainedLog().dateRecoveredSegments(monotonicMs, confirmedTimeMs, batchTimeMs);
+        RetainedLog retained = log.getRetainedLog();
+        if (confirmedTimeMs == Replica.UNKNOWN_TIME) {
+            retained.dateRecoveredSegments(monotonicMs, Math.min(batchTimeMs, wallClock.getAsLong()), batchTimeMs);
+        } else {
+            retained.dateRecoveredSegments(monotonicMs, confirmedTimeMs, batchTimeMs);
+            retained.finishDating();
         }
-        log.getRetainedLog().releaseExpiredSegments(monotonicMs, retention.durationMs());
+        retained.releaseExpiredSegments(monotonicMs, retention.durationMs());
     }
 
     private boolean exceedsRetentionBudget(RetainedLog retained) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class LogAgeLimit {
     private static final int READ_BYTES = 4096;
 
-    private final Replica replica;
     private final SegmentedLog log;
     private @Nullable Long intervalStartNs;
 
@@ -32,12 +31,12 @@ final class LogAgeLimit {
 
     private boolean reading;
 
-    LogAgeLimit(Replica replica, SegmentedLog log) {
-        this.replica = replica;
+    LogAgeLimit(SegmentedLog log) {
         this.log = log;
     }
 
-    void poll(long nowNs, long intervalMs) {
+    /** A wrong timeMs can only shorten the first interval. */
+    void poll(long nowNs, long timeMs, long intervalMs) {
         if (intervalStartNs == null) {
             intervalStartNs = nowNs;
         }
@@ -45,7 +44,7 @@ final class LogAgeLimit {
             searchFirstBatch();
         }
         if (nowNs - intervalStartNs >= TimeUnit.MILLISECONDS.toNanos(intervalMs)
-                || (isFirstInterval && isFirstBatchOlderThan(intervalMs))) {
+                || (isFirstInterval && isFirstBatchOlderThan(intervalMs, timeMs))) {
             isFirstInterval = false;
             intervalStartNs = nowNs;
             requiredIndex = log.getLastIndex();
@@ -58,11 +57,8 @@ final class LogAgeLimit {
     }
 
     /** A batch that is as far in the future has an unknown age, and counts as old. */
-    private boolean isFirstBatchOlderThan(long ageMs) {
-        long timeMs = replica.getConfirmedTimeMs();
-        return firstBatchTimeMs != null
-                && timeMs != Replica.UNKNOWN_TIME
-                && Math.abs(timeMs - firstBatchTimeMs) >= ageMs;
+    private boolean isFirstBatchOlderThan(long ageMs, long timeMs) {
+        return firstBatchTimeMs != null && Math.abs(timeMs - firstBatchTimeMs) >= ageMs;
     }
 
     private void searchFirstBatch() {

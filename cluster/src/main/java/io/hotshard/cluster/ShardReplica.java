@@ -106,7 +106,7 @@ public final class ShardReplica implements AutoCloseable {
         this.store = store;
         this.disk = new DiskMonitor(
                 shardId, options.minUsableDiskBytes(), log, store, environment.disk(), environment.diskBudget());
-        disk.setChangeRetention(options.changeRetention(), this::getConfirmedTimeMs);
+        disk.setChangeRetention(options.changeRetention());
         this.resources = new ResourceMonitor(shardId, options, store, disk);
         this.context = new EngineContext(
                 nodeId,
@@ -153,6 +153,7 @@ public final class ShardReplica implements AutoCloseable {
                         environment.clock(),
                         environment.random()));
         this.replica = engine.getReplica();
+        disk.setClocks(clock::getWallTimeMs, replica::getConfirmedTimeMs);
         replica.setEntryLeases(new EntryLeases(
                 context.heap().openReplicaLease(HeapPool.RECEIVED_PEER_FRAMES),
                 context.heap().openReplicaLease(HeapPool.OUTGOING_PEER_FRAMES),
@@ -409,12 +410,8 @@ public final class ShardReplica implements AutoCloseable {
         engine.updateSettings(new LeaderSettings(options.resultRetentionMs(), options.hotBorrowerRowsPerSecond()));
         resultPurges.setRetentionMs(options.resultRetentionMs());
         if (arbiterFiles == null && context.shardId() != DirectoryShard.SHARD_ID) {
-            disk.setChangeRetention(options.changeRetention(), this::getConfirmedTimeMs);
+            disk.setChangeRetention(options.changeRetention());
         }
-    }
-
-    private long getConfirmedTimeMs() {
-        return replica.getConfirmedTimeMs();
     }
 
     /** Makes this replica yield to a busier leader on thread. Call it before the first poll. */

@@ -127,9 +127,7 @@ final class ErasureTest {
             runCommand("settings", "set", "changeRetentionMs=1000");
             runCommand("settings", "set", "resultRetentionMs=1000");
 
-            waitUntil(
-                    "only recycled log files have the value",
-                    () -> Set.of("log").containsAll(findFileKinds()));
+            waitUntil("no file has the value", () -> findFileKinds().isEmpty());
         }
     }
 

@@ -64,7 +64,7 @@ final class ErasureScenarioTest {
 
     @Test
     void erasesValueAfterLoanAbortedMoveMoveRollbackAndRepair() {
-        startCluster(4, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
+        startCluster(4, 3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
         String partition = RestorableCluster.getPartition(partitionId);
         executeCall(INCREMENT, partitionId, 0, VALUE);
 
@@ -105,7 +105,7 @@ final class ErasureScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {0, CHANGE_RETENTION_MS})
     void erasesValueFromReusedLogFiles(int changeRetentionMs) {
-        startCluster(3, Scenario.HOUR_MS, changeRetentionMs);
+        startCluster(3, 3, Scenario.HOUR_MS, changeRetentionMs);
         for (int callCount = 0; callCount < 500; callCount++) {
             executeCall(INCREMENT, partitionId, 0, VALUE.repeat(100));
         }
@@ -116,8 +116,32 @@ final class ErasureScenarioTest {
     }
 
     @Test
+    void erasesValueOnFollowerThatRestartsOftenWhileAnotherNodeIsDown() {
+        startCluster(5, 5, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
+        int leaderNodeId =
+                cluster.getShard(OWNER_SHARD_ID).findLeader().getNode().getNodeId();
+        SimulatedNode follower = test.getNode((leaderNodeId + 1) % 5);
+        test.getNode((leaderNodeId + 2) % 5).crashProcess(false);
+        executeCall(INCREMENT, partitionId, 0, VALUE);
+        executeCall(DELETE, partitionId, 0, "");
+
+        for (int elapsedMs = 0; elapsedMs < BOUND_MS; elapsedMs += 15_000) {
+            follower.crashProcess(false);
+            follower.startProcess();
+            cluster.runFor(15_000);
+        }
+
+        // The leader keeps its log for the node that is down.
+        assertEquals(
+                List.of(),
+                findFiles(VALUE).stream()
+                        .filter(path -> path.startsWith(follower.getNodeId() + "/"))
+                        .toList());
+    }
+
+    @Test
     void erasesValueWhileAllNodesRestartOften() {
-        startCluster(3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
+        startCluster(3, 3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
         executeCall(INCREMENT, partitionId, 0, VALUE);
         isolatePartition();
         executeCall(DELETE, partitionId, 0, "");
@@ -133,7 +157,7 @@ final class ErasureScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {-MONTH_MS, MONTH_MS})
     void keepsAndErasesRetainedLogOnTimeAfterCompactionWithWrongClock(long offsetMs) {
-        startCluster(3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
+        startCluster(3, 3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
         test.getNode(2).setWallOffsetMs(offsetMs);
 
         assertRetentionAfterClockStep(0);
@@ -142,14 +166,14 @@ final class ErasureScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {-MONTH_MS, MONTH_MS})
     void keepsAndErasesRetainedLogOnTimeWithWrongClock(long offsetMs) {
-        startCluster(3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
+        startCluster(3, 3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
 
         assertRetentionAfterClockStep(offsetMs);
     }
 
     @Test
     void keepsImageUntilMaxLogAgeWhileAllClocksAreAhead() {
-        startCluster(3, Scenario.HOUR_MS, 0);
+        startCluster(3, 3, Scenario.HOUR_MS, 0);
         executeCall(INCREMENT, partitionId, 0, VALUE + "x".repeat(8 * KIB));
         isolatePartition();
         cluster.getNodes().forEach(node -> node.setWallOffsetMs(MONTH_MS));
@@ -166,7 +190,10 @@ final class ErasureScenarioTest {
     @Test
     void erasesExpiredResultFromFileWithUnexpiredOnes() {
         int retentionMs = 2 * MAX_LOG_AGE_MS;
-        startCluster(3, retentionMs, 0);
+        startCluster(3, 3, retentionMs, 0);
+        // Later IDs are ahead of this one, so they share a generation.
+        executeCall(INCREMENT, partitionId, 1, "");
+        cluster.runFor(1000);
         ByteWriter encodedId = new ByteWriter();
         encodedId.writeLong(executeCall(INCREMENT, partitionId, 0, "").lowBits());
         String requestId = new String(encodedId.toByteArray(), StandardCharsets.ISO_8859_1);
@@ -286,7 +313,7 @@ final class ErasureScenarioTest {
                 .orElseThrow();
     }
 
-    private void startCluster(int nodeCount, long resultRetentionMs, long changeRetentionMs) {
+    private void startCluster(int nodeCount, int replicaCount, long resultRetentionMs, long changeRetentionMs) {
         ShardOptions shardOptions = new ShardOptions(
                         EventQueue.START_WALL_TIME_MS,
                         resultRetentionMs,
@@ -299,7 +326,7 @@ final class ErasureScenarioTest {
                         200,
                         1_000)
                 .withChangeRetention(new ChangeRetention(changeRetentionMs, Long.MAX_VALUE, MAX_LOG_AGE_MS));
-        ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, 3, 1, 1, 1, shardOptions)
+        ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, replicaCount, 1, 1, 1, shardOptions)
                 .withControlPlane(ControlOptions.createDefault(1L << 32), 0, nodeCount);
         cluster = new SimulatedCluster(1, new CounterApplication(), options);
         test = new ControlledCluster(cluster);

@@ -38,7 +38,7 @@ public final class RetainedLog {
     /** The monotonic time by which each segment had been compacted. A segment is absent until its first expiry check. */
     private final Map<RetainedSegment, Long> compactionTimesMs = new HashMap<>();
 
-    /** The segments of earlier openings, until {@link #dateRecoveredSegments}. */
+    /** The segments of earlier openings, until {@link #finishDating}. */
     private final Set<RetainedSegment> undatedSegments = new HashSet<>();
 
     private long sizeBytes;
@@ -113,9 +113,9 @@ public final class RetainedLog {
     }
 
     /**
-     * Counts the time before this opening toward the age of the segments that it has found. Only the first call has an effect.
+     * Counts the time before this opening toward the age of the segments that it has found. No age decreases.
      *
-     * @param timeMs the wall time at monotonicMs
+     * @param timeMs at most the wall time at monotonicMs
      * @param lastEntryTimeMs at least the wall time of each retained entry; it replaces a segment's time that is after timeMs
      */
     public void dateRecoveredSegments(long monotonicMs, long timeMs, long lastEntryTimeMs) {
@@ -123,6 +123,10 @@ public final class RetainedLog {
             long ageMs = timeMs - (segment.timeMs() > timeMs ? lastEntryTimeMs : segment.timeMs());
             compactionTimesMs.merge(segment, monotonicMs - Math.max(0, ageMs), Math::min);
         }
+    }
+
+    /** Makes all later calls of {@link #dateRecoveredSegments} ineffective, so that no step of a clock changes an age. */
+    public void finishDating() {
         undatedSegments.clear();
     }
 
