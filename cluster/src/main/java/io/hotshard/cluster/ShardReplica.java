@@ -83,6 +83,7 @@ public final class ShardReplica implements AutoCloseable {
     private final Replica replica;
     private final CheckpointScheduler checkpoints;
     private final ResultPurgeScheduler resultPurges;
+    private final DelayedReadRetrier readRetrier;
     private final LeaderLoad load = new LeaderLoad();
     private final ProgressMonitor progress = new ProgressMonitor();
     private final LeadershipPolicy leadership;
@@ -170,9 +171,11 @@ public final class ShardReplica implements AutoCloseable {
                 environment.random().nextDouble(1, 1.5),
                 environment.diskBudget(),
                 disk);
+        this.readRetrier = new DelayedReadRetrier(replica);
+        store.getResults().setScanRetrier(readRetrier);
         this.resultPurges = new ResultPurgeScheduler(replica, log, store, disk, options.resultRetentionMs());
-        this.changes =
-                new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
+        this.changes = new ChangeService(
+                context, engine, log, environment.disk(), readRetrier, () -> nodeCallsPerSecond.getAsLong());
         this.backups = new BackupService(
                 new ArchiveService(changes.getSource(), context.clock()),
                 engine,
@@ -342,6 +345,7 @@ public final class ShardReplica implements AutoCloseable {
         resources.checkNodeBudgets(context.nodeId(), replica);
         replica.setMaxCachedBytes(logCacheHeap.getShareBytes());
         leadership.poll(nowNs);
+        readRetrier.poll(nowNs);
         long deadlineNs = engine.poll();
         if (engine.isBetweenBatches()) {
             deadlineNs = Math.min(deadlineNs, Math.min(checkpoints.poll(nowNs), backups.poll(nowNs)));

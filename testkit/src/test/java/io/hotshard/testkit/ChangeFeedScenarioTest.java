@@ -64,6 +64,23 @@ final class ChangeFeedScenarioTest {
     }
 
     @Test
+    void restartsNoReplicaAfterABriefReadFault() throws IOException {
+        RangeCursor cursor = locatePresent(false);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.cluster.runFor(3_000);
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        int openCount = follower.getOpenCount();
+        follower.failReads("log-");
+        List<ChangeMessage> replies = sendRequest(follower, createRead(cursor, SourceCost.FOLLOWER));
+        scenario.cluster.runFor(2_000);
+        follower.getFiles().cancelReadFailures();
+
+        assertEquals(openCount, follower.getOpenCount());
+        assertTrue(
+                assertInstanceOf(ChangeMessage.Page.class, awaitReply(replies)).changes().length > 0);
+    }
+
+    @Test
     void reportsNoLossBecauseOfBatchesThatADeposedLeaderCannotCommit() {
         RangeCursor cursor = locatePresent(false);
         ReplicaHost leader = scenario.getLeader(HOME);

@@ -3,9 +3,12 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.protocol.ShardRange;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +50,20 @@ final class LeaderReadFaultTest {
         retryDuringReadFault();
         follower.openReplica();
 
+        assertShardServes();
+    }
+
+    @Test
+    void restartsNoLeaderWhoseMoveCannotReadResults() throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        int openCount = leader.getOpenCount();
+        ShardRange range = leader.findStatus().ranges().owned().getFirst().withShardId(Scenario.THIRD);
+        leader.failReads("results-");
+        leader.deliverInput(replica -> replica.startMove(range));
+        scenario.cluster.runFor(3_000);
+
+        assertEquals(openCount, leader.getOpenCount());
+        assertNotEquals(leader, scenario.getLeader(HOME));
         assertShardServes();
     }
 

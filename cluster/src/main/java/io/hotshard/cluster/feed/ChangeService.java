@@ -7,6 +7,7 @@ import io.hotshard.engine.context.EngineContext;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.ReadRetrier;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,10 +32,16 @@ public final class ChangeService {
 
     /** nodeCallsPerSecond returns the call rate of all leaders on this node. */
     public ChangeService(
-            EngineContext context, ShardEngine engine, SegmentedLog log, Disk disk, LongSupplier nodeCallsPerSecond) {
+            EngineContext context,
+            ShardEngine engine,
+            SegmentedLog log,
+            Disk disk,
+            ReadRetrier retrier,
+            LongSupplier nodeCallsPerSecond) {
         this.engine = engine;
         this.clock = context.clock();
-        this.source = new ChangeSource(context, new LogReader(engine.getReplica(), log), disk, nodeCallsPerSecond);
+        this.source =
+                new ChangeSource(context, new LogReader(engine.getReplica(), log, retrier), disk, nodeCallsPerSecond);
     }
 
     /** A request replaces the one of its connection that is still waiting. */

@@ -1,6 +1,7 @@
 package io.hotshard.cluster.feed;
 
 import io.hotshard.replication.Replica;
+import io.hotshard.storage.disk.ReadRetrier;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads a replica's committed entries, compacted or not. It keeps nothing between reads. Shard thread only. */
-public record LogReader(Replica replica, SegmentedLog log) {
+public record LogReader(Replica replica, SegmentedLog log, ReadRetrier retrier) {
     /** Counted for each entry besides its payload. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -58,7 +59,9 @@ public record LogReader(Replica replica, SegmentedLog log) {
             continueRead(afterIndex + part.size(), lastIndex, remainingBytes, admission, entries, onRead);
         };
         if (afterIndex >= log.getStartPosition().index()) {
-            log.readEntries(afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead, () -> false);
+            Runnable retry = () -> continueRead(afterIndex, lastIndex, maxBytes, admission, entries, onRead);
+            log.readEntries(
+                    afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead, () -> retrier.scheduleRetry(retry));
         } else {
             log.getRetainedLog().readEntries(afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead);
         }

@@ -1,6 +1,8 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.OptionalReads;
+import io.hotshard.storage.disk.ReadRetrier;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -16,16 +18,19 @@ public final class ResultScan {
     }
 
     private final Disk disk;
+    private final ReadRetrier retrier;
     private final long firstHash;
     private final long lastHash;
     private final ArrayDeque<ResultFile> files;
     private final ArrayDeque<ResultBlock> blocks = new ArrayDeque<>();
     private int nextBlockIndex;
     private boolean reading;
+    private boolean closed;
 
     /** Takes over the caller's reference to each file. */
-    ResultScan(Disk disk, List<ResultFile> files, long firstHash, long lastHash) {
+    ResultScan(Disk disk, ReadRetrier retrier, List<ResultFile> files, long firstHash, long lastHash) {
         this.disk = disk;
+        this.retrier = retrier;
         this.files = new ArrayDeque<>(files);
         this.firstHash = firstHash;
         this.lastHash = lastHash;
@@ -55,6 +60,7 @@ public final class ResultScan {
     }
 
     public void close() {
+        closed = true;
         files.forEach(file -> file.getFile().release());
         files.clear();
     }
@@ -70,11 +76,24 @@ public final class ResultScan {
             nextBlockIndex = 0;
         }
         reading = true;
-        disk.submit(
-                Disk.Queue.READ, fileSystem -> ResultBlock.readBlocks(fileSystem, file, firstIndex, endIndex), read -> {
+        submitRead(file, firstIndex, endIndex);
+    }
+
+    /** Takes over a reference to file. */
+    private void submitRead(ResultFile file, int firstIndex, int endIndex) {
+        if (closed) {
+            file.getFile().release();
+            return;
+        }
+        OptionalReads.submitRead(
+                disk,
+                Disk.Queue.READ,
+                fileSystem -> ResultBlock.readBlocks(fileSystem, file, firstIndex, endIndex),
+                read -> {
                     reading = false;
                     blocks.addAll(read);
                     file.getFile().release();
-                });
+                },
+                () -> retrier.scheduleRetry(() -> submitRead(file, firstIndex, endIndex)));
     }
 }

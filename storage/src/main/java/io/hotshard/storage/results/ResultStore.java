@@ -1,6 +1,7 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.disk.ReadRetrier;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -60,6 +61,9 @@ public interface ResultStore {
 
     /** Opens a scan of the present results, uncommitted ones included, of the partitions in a range of hashes. */
     ResultScan openScan(long firstHash, long lastHash);
+
+    /** Sets what later scans do after a read error. At first it stops the replica. */
+    void setScanRetrier(ReadRetrier retrier);
 
     /** Assigns the results added since the previous call to the log entry at logIndex. */
     void closeBatch(long logIndex);

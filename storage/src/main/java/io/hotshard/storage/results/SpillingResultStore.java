@@ -3,6 +3,7 @@ package io.hotshard.storage.results;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.ReadRetrier;
 import io.hotshard.storage.files.FileAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     /** Selectors that select no result of an open generation. */
     private List<ResultSelector> appliedSelectors = List.of();
 
+    private ReadRetrier scanRetrier = ReadRetrier.NONE;
     private long ignoredIndex = -1;
     private long commitIndex;
     private long expiryFloorMs;
@@ -194,7 +196,12 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     @Override
     public ResultScan openScan(long firstHash, long lastHash) {
-        return new ResultScan(disk, captureSnapshot(), firstHash, lastHash);
+        return new ResultScan(disk, scanRetrier, captureSnapshot(), firstHash, lastHash);
+    }
+
+    @Override
+    public void setScanRetrier(ReadRetrier retrier) {
+        scanRetrier = retrier;
     }
 
     @Override
