@@ -24,7 +24,9 @@ and needs no stored state. The replicas' intervals differ by up to a third, as t
 | Alternative | Why not |
 |---|---|
 | A marker that `delete-partition` logs | Functions also delete, and the shards that have borrowed the row would not get it |
-| An age that survives restarts | After a long outage, all replicas would take a checkpoint at once |
-| Never reusing a segment's file | Prewritten files make the log's fsync up to three times faster. So a reused file can still hold old bytes beyond its records, as freed disk blocks can. |
+| Never reusing a segment's file | Prewritten files make the log's fsync up to three times faster. A file is instead reused only within one interval. |
+
+Later fixes made the bounds hold after [restarts and reuse](../bugs/storage/restart-and-reuse-keep-deleted-values.md), with [wrong clocks](../bugs/storage/wrong-clock-changes-log-retention.md), and in
+[result files](../bugs/storage/result-files-keep-deleted-values.md).
 
 With the interval temporarily set to 1 s, 200 simulator seeds passed, with 4,924 faults.

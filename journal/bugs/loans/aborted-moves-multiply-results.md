@@ -13,7 +13,7 @@ the move had ended. No data was lost or wrong.
 copy that still fails is repeated after 5 s, and then after twice the previous delay, up to 43 minutes. A move that is
 [refused](../memory/isolate-exhausts-row-memory.md) is withdrawn.
 
-**What remains.** A copy that is cancelled, refused or ended by a failover of its source leaves the results that it had sent, until they
+**What remained** until a [later fix](../storage/result-files-keep-deleted-values.md). A copy that is cancelled, refused or ended by a failover of its source leaves the results that it had sent, until they
 expire. Its rows are deleted. In the simulator, with a retention of an hour, an idle destination that owned no range held its 135 KB as long as the source did, and none after 61 minutes.
 
 Two ways to delete them earlier were examined in the code, and neither was built, because a mistake would execute a retry twice:

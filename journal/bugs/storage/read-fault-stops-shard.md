@@ -20,7 +20,7 @@ sending heartbeats, on which an unreadable follower deletes its files.
 (`LeaderReadFaultTest`). Now the call gets `UNAVAILABLE`, and the leader always continues and hands over, since it can still commit. The rule above was tried
 first and failed that test: a follower counts as reachable for 200 ms after its failure, and the leader restarted in that time.
 
-A failed read of a background task, such as a merge of result files, still restarts its replica, as any crash does.
+A failed read of a background task, such as a merge of result files, restarted its replica until a [later fix](background-read-stops-shard.md).
 
 **Limit.** A wrong checksum restarts the leader too. With an empty follower, a majority is then damaged, which the fault model excludes.
 

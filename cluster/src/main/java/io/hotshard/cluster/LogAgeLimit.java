@@ -53,7 +53,9 @@ final class LogAgeLimit {
     }
 
     boolean isCheckpointDue(long checkpointIndex, long appliedIndex) {
-        return checkpointIndex < requiredIndex && requiredIndex <= appliedIndex;
+        // A new leader can have removed the last of those entries.
+        long remainingIndex = Math.min(requiredIndex, log.getLastIndex());
+        return checkpointIndex < remainingIndex && remainingIndex <= appliedIndex;
     }
 
     /** A batch that is as far in the future has an unknown age, and counts as old. */

@@ -1,0 +1,16 @@
+# A failed background read stopped a shard with an empty follower
+
+**Found by** a model's test of the limits that the [earlier fix](read-fault-stops-shard.md) had recorded.
+
+**How it showed.** One of three nodes was emptied, and reads of result files failed briefly on the leader. The leader's replica reopened unverified, and the shard needed `recover`.
+
+**Cause.** The filter and the merge of result files did not use `OptionalReads`. Nor did the scans of moves and backups, or the change feed's reads of the log.
+
+**Fix.** A failed filter or merge is abandoned, and a later request starts it again. The other reads are repeated every second, while a leader hands over (`DelayedReadRetrier`). After a minute of failures the replica restarts as before,
+by then as a follower if any other can lead.
+
+**Cost.** A move, a backup or a consumer waits for the fault to end, for up to a minute.
+
+**Limit.** A wrong checksum in these reads still restarts the replica, and so does a failed read while an incremental checkpoint is planned.
+
+**Tests.** `EvictedResultsTest.repeatsFilteringAndMergeAfterReadError`, `LeaderReadFaultTest.restartsNoLeaderWhoseMoveCannotReadResults` and `ChangeFeedScenarioTest.restartsNoReplicaAfterABriefReadFault`.
