@@ -82,6 +82,8 @@ public final class ShardReplica implements AutoCloseable {
     private final ShardEngine engine;
     private final Replica replica;
     private final CheckpointScheduler checkpoints;
+    private final ResultPurgeScheduler resultPurges;
+    private final DelayedReadRetrier readRetrier;
     private final LeaderLoad load = new LeaderLoad();
     private final ProgressMonitor progress = new ProgressMonitor();
     private final LeadershipPolicy leadership;
@@ -105,7 +107,7 @@ public final class ShardReplica implements AutoCloseable {
         this.store = store;
         this.disk = new DiskMonitor(
                 shardId, options.minUsableDiskBytes(), log, store, environment.disk(), environment.diskBudget());
-        disk.setChangeRetention(options.changeRetention(), clock::getWallTimeMs);
+        disk.setChangeRetention(options.changeRetention());
         this.resources = new ResourceMonitor(shardId, options, store, disk);
         this.context = new EngineContext(
                 nodeId,
@@ -152,6 +154,7 @@ public final class ShardReplica implements AutoCloseable {
                         environment.clock(),
                         environment.random()));
         this.replica = engine.getReplica();
+        disk.setClocks(clock::getWallTimeMs, replica::getConfirmedTimeMs);
         replica.setEntryLeases(new EntryLeases(
                 context.heap().openReplicaLease(HeapPool.RECEIVED_PEER_FRAMES),
                 context.heap().openReplicaLease(HeapPool.OUTGOING_PEER_FRAMES),
@@ -168,8 +171,11 @@ public final class ShardReplica implements AutoCloseable {
                 environment.random().nextDouble(1, 1.5),
                 environment.diskBudget(),
                 disk);
-        this.changes =
-                new ChangeService(context, engine, log, environment.disk(), () -> nodeCallsPerSecond.getAsLong());
+        this.readRetrier = new DelayedReadRetrier(replica);
+        store.getResults().setScanRetrier(readRetrier);
+        this.resultPurges = new ResultPurgeScheduler(replica, log, store, disk, options.resultRetentionMs());
+        this.changes = new ChangeService(
+                context, engine, log, environment.disk(), readRetrier, () -> nodeCallsPerSecond.getAsLong());
         this.backups = new BackupService(
                 new ArchiveService(changes.getSource(), context.clock()),
                 engine,
@@ -339,9 +345,11 @@ public final class ShardReplica implements AutoCloseable {
         resources.checkNodeBudgets(context.nodeId(), replica);
         replica.setMaxCachedBytes(logCacheHeap.getShareBytes());
         leadership.poll(nowNs);
+        readRetrier.poll(nowNs);
         long deadlineNs = engine.poll();
         if (engine.isBetweenBatches()) {
             deadlineNs = Math.min(deadlineNs, Math.min(checkpoints.poll(nowNs), backups.poll(nowNs)));
+            resultPurges.poll(nowNs);
             if (resources.compactRows()) {
                 deadlineNs = Math.min(deadlineNs, nowNs);
             }
@@ -404,8 +412,9 @@ public final class ShardReplica implements AutoCloseable {
     public void updateOptions(ShardOptions options) {
         replica.setElectionTimeoutMs(options.electionTimeoutMs());
         engine.updateSettings(new LeaderSettings(options.resultRetentionMs(), options.hotBorrowerRowsPerSecond()));
+        resultPurges.setRetentionMs(options.resultRetentionMs());
         if (arbiterFiles == null && context.shardId() != DirectoryShard.SHARD_ID) {
-            disk.setChangeRetention(options.changeRetention(), clock::getWallTimeMs);
+            disk.setChangeRetention(options.changeRetention());
         }
     }
 
