@@ -148,6 +148,89 @@ describe("the web console", { skip }, () => {
     assert.equal(await page.evaluate(() => document.getSelection()?.toString().trim()), "event:42");
   });
 
+  /** Opens a page that receives the current content of the returned snapshot at each request. */
+  async function openMutableSnapshot(context: TestContext): Promise<[Page, Snapshot]> {
+    const snapshot = JSON.parse(await readFile(LARGE_SNAPSHOT_FILE, "utf8")) as Snapshot;
+    const page = await createPage(context);
+    await page.route("**/v1/console/snapshot", (route) => route.fulfill({ json: snapshot }));
+    await page.goto(formatSignedInUrl(0));
+    await waitForText(page, "#worst-shards tr", /Directory/);
+    return [page, snapshot];
+  }
+
+  test("updates a table in which text is selected", async (context) => {
+    const [page, snapshot] = await openMutableSnapshot(context);
+    await page.locator("#worst-shards tr").last().locator("td").first().selectText();
+    assert.ok(snapshot.directory);
+    snapshot.directory.cell.health = "UNAVAILABLE";
+    snapshot.directory.summary.problem = "has no majority";
+    await waitForText(page, "#worst-shards .dot.unavailable", /^has no majority$/);
+    assert.equal(await page.evaluate(() => document.getSelection()?.toString().trim()), "Directory");
+
+    await page.locator("#worst-shards .dot").last().selectText();
+    snapshot.directory.summary.problem = "is electing";
+    snapshot.worstShards.length = 1;
+    await waitForText(page, "#worst-shards .dot", /^is electing$/);
+    assert.equal(await page.locator("#worst-shards tr").count(), 2);
+  });
+
+  test("distinguishes node IDs from counts of nodes", async (context) => {
+    const [page, snapshot] = await openMutableSnapshot(context);
+    snapshot.maintenance.warmingNodeIds = [1, 2];
+    snapshot.maintenance.restartUnsafeNodeIds = [0];
+    await waitForText(page, "#maintenance", /Nodes warming upnodes 1, 2Nodes unsafe to restartnode 0/);
+  });
+
+  test("draws no line over the snapshots that only other pages have received", async (context) => {
+    const [page, snapshot] = await openMutableSnapshot(context);
+    const startMs = snapshot.timeMs;
+    const intervalMs = snapshot.intervalMs;
+    // A shorter interval makes the page poll sooner.
+    snapshot.intervalMs = 500;
+    Object.assign(snapshot.traffic ?? {}, { durationMs: snapshot.intervalMs });
+    const pointCounts = [];
+    for (const elapsedMs of [500, 1_500, 1_500 + intervalMs, 2_000 + intervalMs]) {
+      const previousPoints = await page.locator("#rate-chart .line.ok").last().getAttribute("points");
+      snapshot.timeMs = startMs + elapsedMs;
+      await page.waitForFunction(
+        (points) => [...document.querySelectorAll("#rate-chart .line.ok")].at(-1)?.getAttribute("points") !== points,
+        previousPoints,
+      );
+      const points = await page.locator("#rate-chart .line.ok").last().getAttribute("points");
+      pointCounts.push(points?.split(" ").length);
+    }
+    assert.deepEqual(pointCounts, [2, 3, 1, 2]);
+  });
+
+  test("names a paused function, and counts its calls under its name", async (context) => {
+    const client = new HotshardClient<Ticketing>(cluster.config, { timeoutMs: 60_000 });
+    const load = new AbortController();
+    const names = ["depositFunds", "getWallet"];
+    const sendCalls = async () => {
+      while (!load.signal.aborted) {
+        await assert.rejects(client.call("depositFunds", { fanId: 1, amountCents: 1 }), { code: "FUNCTION_PAUSED" });
+        await assert.rejects(client.call("getWallet", { fanId: 1 }), { code: "FUNCTION_PAUSED" });
+      }
+    };
+    for (const name of names) {
+      context.after(() => cluster.runCommand("function", "resume", name));
+      await cluster.runCommand("function", "pause", name);
+    }
+    const calls = sendCalls();
+    try {
+      const page = await createPage(context);
+      await page.goto(formatSignedInUrl(0));
+      await waitForText(page, "#functions tr", /^depositFunds.*FUNCTION_PAUSED [1-9]/);
+      await waitForText(page, "#functions tr", /^getWallet.*FUNCTION_PAUSED [1-9]/);
+      await waitForText(page, "#maintenance", /Paused functionsdepositFunds, getWallet$/);
+      assert.doesNotMatch(await page.locator("#functions").innerText(), /invalidCall/);
+    } finally {
+      load.abort();
+      await calls;
+      client.close();
+    }
+  });
+
   test("shows a disconnection on a scrolled phone", async (context) => {
     const page = await openOverloadedSnapshot(context);
     await page.setViewportSize({ width: 400, height: 800 });

@@ -164,6 +164,7 @@ final class ForcedElectionTest {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of());
             ForcedElection election = new ForcedElection(
                     status.shards().getFirst(), new ClusterSurvey(mixedStatus, survey.reportsByNodeId()));

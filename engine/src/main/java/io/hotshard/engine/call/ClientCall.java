@@ -17,6 +17,7 @@ import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.Frames;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +194,18 @@ public final class ClientCall extends TransactionCall {
         return new Caller(connection, callId);
     }
 
+    /** Returns the function under which statistics and logs show this call. A paused function's call is an InvalidCall. */
+    public TransactionFunction<?, ?> getReportedFunction() {
+        return function == InvalidCall.FUNCTION
+                        && arguments instanceof InvalidCall invalid
+                        && invalid.code() == ErrorCode.FUNCTION_PAUSED
+                ? Objects.requireNonNull(catalog.findFunction(functionId))
+                : function;
+    }
+
     public CallTrace createTrace(long endNs) {
         UUID requestId = new UUID(requestIdHigh, requestIdLow);
-        return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
+        return new CallTrace(getReportedFunction(), partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
     }
 
     @Override

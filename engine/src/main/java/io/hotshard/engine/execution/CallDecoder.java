@@ -31,6 +31,7 @@ import io.hotshard.protocol.HomeRedirect.Target;
 import io.hotshard.protocol.SipFingerprints;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class CallDecoder {
     private final FunctionRunner runner;
     private final BiConsumer<Caller, byte[]> replySender;
+    private final Consumer<TransactionFunction<?, ?>> pausedReadCounter;
     private final IntSupplier clusterVersion;
     /** Whether invalid calls are decoded again, so that they must not use up a function's retries here. */
     private final boolean isSpeculative;
@@ -48,12 +50,14 @@ final class CallDecoder {
     CallDecoder(
             FunctionRunner runner,
             BiConsumer<Caller, byte[]> replySender,
+            Consumer<TransactionFunction<?, ?>> pausedReadCounter,
             IntSupplier clusterVersion,
             boolean isSpeculative) {
         this.clusterVersion = clusterVersion;
         this.isSpeculative = isSpeculative;
         this.runner = runner;
         this.replySender = replySender;
+        this.pausedReadCounter = pausedReadCounter;
     }
 
     /** Decodes frame's current call into call. Returns false if it has been answered. */
@@ -94,6 +98,9 @@ final class CallDecoder {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
         if (catalog.isPaused(function)) {
+            if (function.isReadOnly()) {
+                pausedReadCounter.accept(function);
+            }
             return refuseArguments(catalog, call, frame, function, describePause(function), false);
         }
         return (lookahead != null && lookahead.tryBindArguments(call, catalog, function))

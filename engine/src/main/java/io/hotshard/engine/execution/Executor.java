@@ -85,6 +85,7 @@ public final class Executor {
         this.decoder = new CallDecoder(
                 runner,
                 (caller, reply) -> requests.sendReply(caller, reply, 0, reply.length),
+                statistics::countPausedRead,
                 context.clusterVersion(),
                 false);
         this.scheduler =

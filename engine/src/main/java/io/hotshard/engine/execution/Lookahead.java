@@ -59,7 +59,7 @@ final class Lookahead {
         FunctionRunner runner = new FunctionRunner(clock);
         // The executor assigns the role again, and decodes each call that is not at its selected home in the oldest
         // version.
-        CallDecoder decoder = new CallDecoder(runner, (_, _) -> {}, ClusterVersions.SUPPORTED::oldest, true);
+        CallDecoder decoder = new CallDecoder(runner, (_, _) -> {}, _ -> {}, ClusterVersions.SUPPORTED::oldest, true);
         CallFrame cursor = new CallFrame(frame, firstCallIndex);
         ClientCall call = new ClientCall();
         argumentsByCallIndex = new Record[cursor.getCallCount()];

@@ -341,7 +341,8 @@ public final class RequestDeduplicator {
 
     private void recordReply(ClientCall call, byte[] reply, int offset, int length) {
         PendingLatencies latencies = pipeline.getPendingLatencies();
-        statistics.countReply(call.function, call.partitionHash, call.arrivalNs, latencies, reply, offset, length);
+        statistics.countReply(
+                call.getReportedFunction(), call.partitionHash, call.arrivalNs, latencies, reply, offset, length);
         if (latencies.isOldestArrival(call.arrivalNs)) {
             latencies.setOldestCall(call.createTrace(context.clock().getMonotonicNs()));
         }

@@ -1,5 +1,6 @@
 package io.hotshard.engine.statistics;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,11 @@ public final class CallStatistics {
 
     public void countScheduledResult(TransactionFunction<?, ?> function, byte[] result, int length) {
         getCounter(function).countStatus(ReplyCounter.readStatusIndex(result, 0, length), 1);
+    }
+
+    /** Counts a read of a paused function, which is answered while it is decoded. */
+    public void countPausedRead(TransactionFunction<?, ?> function) {
+        getCounter(function).countStatus(ErrorCode.FUNCTION_PAUSED.ordinal(), 1);
     }
 
     public long countFailedScheduledCall() {

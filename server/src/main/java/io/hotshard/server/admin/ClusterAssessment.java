@@ -99,6 +99,7 @@ final class ClusterAssessment {
                 describeOperations(),
                 hotPartitions,
                 quarantines,
+                List.copyOf(PausedFunctions.readNames(state)),
                 SettingValues.listDifferences(reportsByNodeId));
     }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param operations the deploy and the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
  * @param quarantines describes each function that is refused because it blocked a node
+ * @param pausedFunctions the names of the functions that an operator has paused, in alphabetical order
  * @param settingDifferences the settings that are not equal on all reachable nodes
  */
 public record ClusterStatus(
@@ -32,6 +33,7 @@ public record ClusterStatus(
         List<String> operations,
         List<HotPartitionSummary> hotPartitions,
         List<String> quarantines,
+        List<String> pausedFunctions,
         List<SettingValues> settingDifferences) {
     /** Returns whether every shard serves, has its history, and has only verified replicas that have caught up. */
     @JsonProperty

@@ -111,6 +111,7 @@ final class Surveyor {
                             List.of(),
                             List.of(),
                             List.of(),
+                            List.of(),
                             List.of()),
                     Map.of());
         }

@@ -63,7 +63,11 @@ final class IntervalCounts {
         List<ReplyRate> rates = new ArrayList<>();
         countsByFunction.forEach((function, counts) -> counts.forEach((status, count) ->
                 rates.add(new ReplyRate(function, status, classifyStatus(status), count / seconds))));
-        return new Traffic(rates, latencies.estimateQuantileMs(0.5), latencies.estimateQuantileMs(0.99));
+        return new Traffic(
+                Math.round(seconds * 1_000),
+                rates,
+                latencies.estimateQuantileMs(0.5),
+                latencies.estimateQuantileMs(0.99));
     }
 
     private void addHttpErrors(NodeStatus earlier, NodeStatus later) {

@@ -29,7 +29,7 @@ record Snapshot(
         List<ShardCell> shards,
         List<ShardSummary> worstShards,
         @Nullable DirectoryState directory) {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
 
     enum ReplyKind {
         OK,
@@ -37,15 +37,19 @@ record Snapshot(
         ERROR
     }
 
-    /** The latencies are null in an interval without replies. */
+    /** The replies of the durationMs before the snapshot. The latencies are null without any. */
     record Traffic(
+            long durationMs,
             List<ReplyRate> replyRates,
             @Nullable Double p50Ms,
             @Nullable Double p99Ms) {}
 
     /** Covers the reachable nodes. */
     record Maintenance(
-            List<Long> applicationVersions, List<Integer> warmingNodeIds, List<Integer> restartUnsafeNodeIds) {}
+            List<Long> applicationVersions,
+            List<Integer> warmingNodeIds,
+            List<Integer> restartUnsafeNodeIds,
+            List<String> pausedFunctions) {}
 
     record ReplyRate(String function, String status, ReplyKind kind, double perSecond) {}
 

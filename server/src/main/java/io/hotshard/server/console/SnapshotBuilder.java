@@ -119,7 +119,8 @@ final class SnapshotBuilder {
                 nodes.stream()
                         .filter(node -> !node.restartSafe())
                         .map(NodeSummary::nodeId)
-                        .toList());
+                        .toList(),
+                status.pausedFunctions());
     }
 
     private static Verdict abridgeVerdict(Verdict verdict) {

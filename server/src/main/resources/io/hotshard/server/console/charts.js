@@ -7,6 +7,8 @@
 import { formatCompact, getElement, sumBy } from "./dom.js";
 
 const WINDOW_INTERVALS = 60;
+/** A page misses single snapshots that another page has requested between two of its own requests. */
+const MAX_GAP_INTERVALS = 1.5;
 const GRID_STEP_COUNT = 4;
 const LEFT_MARGIN = 40;
 const TOP_MARGIN = 6;
@@ -38,9 +40,12 @@ export class Charts {
       p99: traffic?.p99Ms ?? null,
       queue: traffic && sumBy(shards, (shard) => shard.queuedCallCount),
     };
+    // The rates cover only the time since the node's previous snapshot, which this page need not have received.
+    const hasGap = timeMs - (traffic?.durationMs ?? 0) - this.#endTimeMs > MAX_GAP_INTERVALS * intervalMs;
+    const newSamples = [...(hasGap ? [{ timeMs, values: {} }] : []), { timeMs, values }];
     this.#endTimeMs = timeMs;
     this.#windowMs = WINDOW_INTERVALS * intervalMs;
-    this.#samples = [...this.#samples.filter((sample) => sample.timeMs >= timeMs - this.#windowMs), { timeMs, values }];
+    this.#samples = [...this.#samples.filter((sample) => sample.timeMs >= timeMs - this.#windowMs), ...newSamples];
   }
 
   /** @param {ClusterEvent[]} events */

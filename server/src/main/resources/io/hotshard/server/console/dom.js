@@ -16,14 +16,22 @@ export function createElement(tag, className, ...children) {
 }
 
 /**
- * Does nothing while text in element is selected, so that it can be copied.
- * @type {(element: HTMLElement, ...children: (Node | string)[]) => void}
+ * Keeps the nodes that have not changed, so that a selection of their text lasts and can be copied.
+ * @type {(element: Element, ...children: Node[]) => void}
  */
 export function replaceContent(element, ...children) {
-  const selection = document.getSelection();
-  if (!selection || selection.isCollapsed || !selection.containsNode(element, true)) {
-    element.replaceChildren(...children);
-  }
+  const previousChildren = [...element.childNodes];
+  children.forEach((child, index) => {
+    const previous = previousChildren[index];
+    if (!previous) {
+      element.append(child);
+    } else if (!previous.cloneNode().isEqualNode(child.cloneNode())) {
+      previous.replaceWith(child);
+    } else if (previous instanceof Element) {
+      replaceContent(previous, ...child.childNodes);
+    }
+  });
+  previousChildren.slice(children.length).forEach((child) => child.remove());
 }
 
 /** @type {<T>(items: T[], getValue: (item: T) => number) => number} */

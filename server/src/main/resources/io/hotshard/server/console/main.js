@@ -7,7 +7,7 @@ import { createElement, getElement } from "./dom.js";
 import { findEvents } from "./events.js";
 import { renderHealth, renderSnapshot } from "./views.js";
 
-const SNAPSHOT_VERSION = 4;
+const SNAPSHOT_VERSION = 5;
 const TOKEN_KEY = "token";
 /** A node refuses a very long header before it checks the token, and the page would then retry for ever. */
 const TOKEN_PATTERN = /^[!-~]{1,256}$/;

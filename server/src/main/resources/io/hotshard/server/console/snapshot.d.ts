@@ -10,6 +10,7 @@ export interface ReplyRate {
 }
 
 export interface Traffic {
+  durationMs: number;
   replyRates: ReplyRate[];
   p50Ms: number | null;
   p99Ms: number | null;
@@ -74,7 +75,12 @@ export interface Snapshot {
   otherNodeUrls: string[];
   traffic: Traffic | null;
   verdict: { health: Health; summary: string; problems: string[] };
-  maintenance: { applicationVersions: number[]; warmingNodeIds: number[]; restartUnsafeNodeIds: number[] };
+  maintenance: {
+    applicationVersions: number[];
+    warmingNodeIds: number[];
+    restartUnsafeNodeIds: number[];
+    pausedFunctions: string[];
+  };
   hotPartitions: HotPartition[];
   nodes: NodeCell[];
   shards: ShardCell[];

@@ -202,12 +202,19 @@ function createHotPartitionRow({ partition, callsPerSecond, shardId, leaderNodeI
 /** @param {Snapshot} snapshot */
 function renderMaintenance({ maintenance }) {
   /** @param {number[]} nodeIds */
-  const formatNodes = (nodeIds) =>
-    nodeIds.length > MAX_LARGE_CELLS ? formatQuantity(nodeIds.length, "node") : nodeIds.join(", ") || "none";
+  const formatNodes = (nodeIds) => {
+    if (nodeIds.length === 0) {
+      return "none";
+    }
+    return nodeIds.length > MAX_LARGE_CELLS
+      ? formatQuantity(nodeIds.length, "node")
+      : `${nodeIds.length === 1 ? "node" : "nodes"} ${nodeIds.join(", ")}`;
+  };
   const facts = {
     "Application version": maintenance.applicationVersions.join(" and "),
     "Nodes warming up": formatNodes(maintenance.warmingNodeIds),
     "Nodes unsafe to restart": formatNodes(maintenance.restartUnsafeNodeIds),
+    "Paused functions": maintenance.pausedFunctions.join(", ") || "none",
   };
   replaceContent(
     getElement("maintenance"),
