@@ -214,7 +214,7 @@ function renderMaintenance({ maintenance }) {
     "Application version": maintenance.applicationVersions.join(" and "),
     "Nodes warming up": formatNodes(maintenance.warmingNodeIds),
     "Nodes unsafe to restart": formatNodes(maintenance.restartUnsafeNodeIds),
-    "Paused functions": maintenance.pausedFunctions.join(", ") || "none",
+    ...(maintenance.pausedFunctions.length > 0 && { "Paused functions": maintenance.pausedFunctions.join(", ") }),
   };
   replaceContent(
     getElement("maintenance"),
