@@ -14,7 +14,11 @@ import picocli.CommandLine.Option;
 @Command(name = "renew-certificates", description = "Issues new certificates for all nodes. They need not be running.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class RenewCertificatesCommand extends ClusterCommand {
-    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "A new or empty directory.")
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            required = true,
+            description = "A new or empty directory, or the output of an earlier renewal.")
     private Path outputDirectory;
 
     @Override

@@ -3,6 +3,7 @@ package io.hotshard.cli;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ZoneSummary;
+import io.hotshard.server.admin.Health;
 import io.hotshard.server.admin.StatusReport;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,13 @@ final class StatusCommand extends ClusterCommand {
 
     @Option(
             names = "--check",
-            description =
-                    "Exits with code 1 unless the verdict is HEALTHY and no node is warming up. Ignores a client's claim of a missing commit.")
+            description = "Exits with code 1 unless the verdict is HEALTHY and no node is warming up.")
     private boolean check;
+
+    @Option(
+            names = "--ignore-client-claims",
+            description = "With --check, ignores that a client claims to have seen a missing commit.")
+    private boolean ignoresClientClaims;
 
     @Option(
             names = "--zone",
@@ -32,7 +37,10 @@ final class StatusCommand extends ClusterCommand {
         if (zoneName != null && !check) {
             throw new IllegalArgumentException("--zone needs --check");
         }
-        ClusterStatus status = new AdminClient(readClusterFile()).getClusterStatus();
+        if (ignoresClientClaims && !check) {
+            throw new IllegalArgumentException("--ignore-client-claims needs --check");
+        }
+        ClusterStatus status = new AdminClient(readClusterFile()).probeClusterStatus();
         if (json) {
             printJson(status);
         } else {
@@ -43,7 +51,10 @@ final class StatusCommand extends ClusterCommand {
 
     private boolean isReady(ClusterStatus status) {
         if (zoneName == null) {
-            return !status.hasProblemBesidesClientClaims() && !status.hasWarmingNode();
+            boolean hasProblem = ignoresClientClaims
+                    ? status.hasProblemBesidesClientClaims()
+                    : status.verdict().health() != Health.HEALTHY;
+            return !hasProblem && !status.hasWarmingNode();
         }
         ZoneSummary zone = status.zones().stream()
                 .filter(candidate -> candidate.name().equals(zoneName))

@@ -115,16 +115,18 @@ final class TokenCommand {
         }
     }
 
-    @Command(name = "rotate", description = "Gives a token a second secret, and prints it.")
+    @Command(name = "rotate", description = "Gives a token a further secret, and prints it.")
     static final class Rotate extends SecretCommand {
-        @Option(names = "--finish", description = "Removes the older secret instead, and closes its connections.")
+        @Option(
+                names = "--finish",
+                description = "Removes all but the newest secret instead, and closes their connections.")
         private boolean finish;
 
         @Override
         public Integer call() throws IOException {
             TokenManager tokens = new TokenManager(readClusterFile());
             return finish
-                    ? reportChange("Removed the older secret of token " + name + ".", tokens.finishRotation(name))
+                    ? reportChange("Token " + name + " has only its newest secret.", tokens.finishRotation(name))
                     : printSecret(tokens.startRotation(name));
         }
     }

@@ -11,6 +11,7 @@ import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.SharedResult;
 import io.hotshard.server.http.Access;
 import io.hotshard.server.http.ApiRequest;
@@ -55,11 +56,7 @@ public final class OperatorRoutes {
                 "/metrics",
                 Access.PUBLIC,
                 request -> (ApiResponse.acceptsGzip(request.headers()) ? compressedMetrics : metrics).getResult());
-        router.addRoute(
-                HttpMethod.GET,
-                AdminPaths.STATUS,
-                Access.MONITOR,
-                _ -> node.collectStatus().thenApplyAsync(ApiResponse::createJson));
+        router.addRoute(HttpMethod.GET, AdminPaths.STATUS, Access.MONITOR, this::getStatus);
         router.addRoute(HttpMethod.GET, AdminPaths.CLUSTER_STATE, Access.MONITOR, _ -> getClusterState());
         router.addRoute(HttpMethod.POST, AdminPaths.COMMANDS, Access.ADMIN, this::submitCommand);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
@@ -81,6 +78,15 @@ public final class OperatorRoutes {
                         node.getDroppedFrames(),
                         certificateExpiry)
                 .withHeader("vary", "accept-encoding");
+    }
+
+    /** The probes also serve a caller that does not await them, such as the console, in its later requests. */
+    private CompletionStage<ApiResponse> getStatus(ApiRequest request) {
+        CompletableFuture<?> probes = node.probeReplicaPeers();
+        CompletableFuture<NodeStatus> status = request.findParameter(AdminPaths.AWAIT_PROBES_PARAMETER) == null
+                ? node.collectStatus()
+                : probes.thenComposeAsync(_ -> node.collectStatus());
+        return status.thenApplyAsync(ApiResponse::createJson);
     }
 
     private CompletionStage<ApiResponse> getClusterState() {

@@ -82,7 +82,9 @@ final class ClientPositionCommandTest {
             cluster.waitForStatus(status -> status.verdict().health() == Health.WARNING
                     && status.verdict().problems().getFirst().contains("recover --shard 0"));
 
-            assertTrue(runCommand("status", "--check").contains("a client claims"));
+            assertTrue(CommandRunner.runCommand(1, directory.resolve("cluster.json"), "status", "--check")
+                    .contains("a client claims"));
+            runCommand("status", "--check", "--ignore-client-claims");
             runCommand("recover", "--shard", "0", "--accept-data-loss");
 
             assertEquals(

@@ -1,14 +1,20 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.protocol.Hello;
+import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.net.ConnectionLimit;
+import io.hotshard.server.net.ConnectionLimit.Exemption;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,19 +33,23 @@ final class ConnectionLimitTest {
     }
 
     @Test
-    void admitsPeerWhenClientsAreAtTheirLimit() throws IOException {
+    void admitsPeersAndOperatorsWhenClientsAreAtTheirLimit() throws IOException {
         try (TestCluster cluster =
-                new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("maxClientConnections", 2L))) {
+                new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("maxClientConnections", 1L))) {
             cluster.startNode(0);
-            // The node's own client, which forwards HTTP calls, takes the first connection.
+            // The node's own client, which forwards HTTP calls, does not count toward the limit.
             cluster.admin.waitForStatus(_ -> countClients(cluster) == 1, TestCluster.TIMEOUT);
-            String nodeSecret =
-                    cluster.getNodeDirectory(0).readConfig().credentials().getNodeSecret();
+            Credentials credentials = cluster.getNodeDirectory(0).readConfig().credentials();
+            String nodeSecret = credentials.getNodeSecret();
             try (FrameSocket _ = FrameSocket.connectClient(cluster.file, cluster.file.token());
                     FrameSocket secondClient = new FrameSocket(cluster.file);
                     FrameSocket peer = new FrameSocket(cluster.file)) {
                 secondClient.sendFrame(FrameSocket.createClientHello(cluster.file.token()));
-                secondClient.assertClosedWithError(ErrorCode.OVERLOADED, "maxClientConnections=2");
+                secondClient.assertClosedWithError(ErrorCode.OVERLOADED, "maxClientConnections=1");
+                FrameSocket.connectClient(cluster.file, cluster.file.adminToken())
+                        .close();
+                FrameSocket.connectClient(cluster.file, credentials.deriveForwardingToken(nodeSecret))
+                        .close();
                 // Node 3 is newer than the cached directory, so it has no address to probe.
                 peer.sendFrame(FrameSocket.createPeerHello(3, nodeSecret));
                 Hello answer = Hello.decodeFrame(peer.receiveFrame());
@@ -47,6 +57,15 @@ final class ConnectionLimitTest {
                 assertEquals(nodeSecret, answer.token());
             }
         }
+    }
+
+    @Test
+    void boundsEachKindOfExemptConnectionSeparately() {
+        ConnectionLimit limit = new ConnectionLimit(1);
+
+        assertTrue(IntStream.range(0, 1_024)
+                .anyMatch(_ -> !limit.admitExemptChannel(new EmbeddedChannel(), Exemption.EXPORT)));
+        assertTrue(limit.admitExemptChannel(new EmbeddedChannel(), Exemption.ADMIN));
     }
 
     private static int countClients(TestCluster cluster) {

@@ -12,9 +12,16 @@ import io.hotshard.cli.CommandRunner;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.cluster.deployment.Documents;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.server.access.Scope;
+import io.hotshard.server.access.Token;
+import io.hotshard.server.access.TokenList;
+import io.hotshard.server.access.TokenManager;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.admin.SettingUpdater;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.DepositRequest;
@@ -31,12 +38,14 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +86,6 @@ final class TokenLifecycleTest {
         });
 
         String secret = runCommand(0, "token", "rotate", "application").strip();
-        assertTrue(runCommand(1, "token", "rotate", "application").contains("already has two secrets"));
         try (HotshardClient _ = client.get();
                 HotshardClient rotated = connectClient(secret)) {
             synchronized (client) {
@@ -95,6 +103,56 @@ final class TokenLifecycleTest {
         }
         assertEquals(401, readWalletOverHttp(2, cluster.file.token()));
         assertEquals(200, readWalletOverHttp(2, secret));
+    }
+
+    @Test
+    void repeatsEachStepOfRotation() throws IOException {
+        String lostSecret = runCommand(0, "token", "rotate", "application").strip();
+        String secret = runCommand(0, "token", "rotate", "application").strip();
+        for (String validSecret : List.of(cluster.file.token(), lostSecret, secret)) {
+            assertEquals(200, readWalletOverHttp(2, validSecret));
+        }
+
+        runCommand(0, "token", "rotate", "application", "--finish");
+        runCommand(0, "token", "rotate", "application", "--finish");
+
+        assertEquals(401, readWalletOverHttp(2, cluster.file.token()));
+        assertEquals(401, readWalletOverHttp(2, lostSecret));
+        assertEquals(200, readWalletOverHttp(2, secret));
+    }
+
+    @Test
+    void namesStoppedNodeWhenRevocationIsRepeated() throws IOException {
+        cluster.stopNode(2);
+        runCommand(0, "token", "revoke", "application");
+
+        String output = runCommand(1, "token", "revoke", "application");
+
+        assertTrue(output.contains("nodes [2] can still accept it"), output);
+    }
+
+    @Test
+    void rotatesTokensOfFullList() throws IOException {
+        List<Token> tokens = new ArrayList<>(new TokenManager(cluster.file).listTokens());
+        int freeBytes = SettingRecord.MAX_VALUE_BYTES - Documents.encodeJson(new TokenList(1, tokens)).length;
+        tokens.add(new Token(
+                "large",
+                Scope.READ,
+                List.of("f".repeat(freeBytes - 160)),
+                List.of(),
+                List.of(Token.hashSecret("large"))));
+        new SettingUpdater(cluster.admin)
+                .updateSetting(TokenList.SETTING_NAME, _ -> Documents.encodeJson(new TokenList(1, tokens)));
+        assertTrue(runCommand(1, "token", "create", "web", "--scope", "read").contains("exceed"));
+
+        String applicationSecret =
+                runCommand(0, "token", "rotate", "application").strip();
+        String adminSecret = runCommand(0, "token", "rotate", "admin").strip();
+        new ClusterFile(applicationSecret, adminSecret, null, cluster.file.nodes()).writeFile(clusterFile);
+        runCommand(0, "token", "rotate", "admin", "--finish");
+
+        assertEquals(401, postAsInitialAdmin(1));
+        assertEquals(200, readWalletOverHttp(2, applicationSecret));
     }
 
     @Test
@@ -216,6 +274,17 @@ final class TokenLifecycleTest {
             }
         }
         assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+    }
+
+    @Test
+    void readsNodeSecretOfEarlierReleaseAsFirstEntryUnlessListHasIt() {
+        String oldSecret = Credentials.generateSecret();
+        String newSecret = Credentials.generateSecret();
+        Function<List<String>, List<String>> readSecrets = secrets ->
+                new Credentials(cluster.file.token(), cluster.file.adminToken(), secrets, oldSecret).nodeSecrets();
+
+        assertEquals(List.of(oldSecret, newSecret), readSecrets.apply(List.of(newSecret)));
+        assertEquals(List.of(newSecret, oldSecret), readSecrets.apply(List.of(newSecret, oldSecret)));
     }
 
     @Test

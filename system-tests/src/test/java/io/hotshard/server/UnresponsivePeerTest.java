@@ -1,10 +1,16 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.ClusterStatus.NodeSummary;
+import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
@@ -39,6 +45,47 @@ final class UnresponsivePeerTest {
                 }
 
                 assertDoesNotThrow(() -> acceptPeer(listener).close());
+            }
+        }
+    }
+
+    @Test
+    void omitsUnresponsiveConnectionFromProbedStatus(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of())) {
+            NodeConfig config = cluster.getNodeDirectory(1).readConfig();
+            try (ServerSocket listener =
+                    new ServerSocket(config.getAddress().port(), 0, InetAddress.getLoopbackAddress())) {
+                listener.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+                cluster.startNode(0);
+                try (FrameSocket socket = new FrameSocket(acceptPeer(listener))) {
+                    NodeIdentity dialer = new NodeIdentity(cluster.file.clusterId(), 0);
+                    socket.sendFrame(
+                            new Hello(dialer, 1, 7, false, config.credentials().getNodeSecret()).encodeFrame());
+                    // The node sends its first frame once it counts the connection.
+                    socket.receiveFrame();
+
+                    String status = new NodeHttpClient(cluster.file, cluster.file.adminToken(), TestCluster.TIMEOUT)
+                            .sendGet(cluster.file.getNode(0), AdminPaths.STATUS + "?awaitProbes=true")
+                            .requireOk()
+                            .getText();
+
+                    assertEquals(
+                            "[]",
+                            new ObjectMapper()
+                                    .readTree(status)
+                                    .path("connectedNodeIds")
+                                    .toString());
+                }
+            }
+        }
+    }
+
+    @Test
+    void countsIdleConnectionsThatAnswerProbes(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+            while (!cluster.admin.probeClusterStatus().nodes().stream().allMatch(NodeSummary::restartSafe)) {
+                assertTrue(System.nanoTime() < deadlineNs, "a restart is not safe");
             }
         }
     }

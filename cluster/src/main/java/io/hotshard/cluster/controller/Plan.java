@@ -43,9 +43,9 @@ public final class Plan {
 
     /** Sets a setting, unless it has this value already. Throws IllegalArgumentException past a limit. */
     public void putSetting(String name, byte[] value) {
-        if (!SETTING_NAME.matcher(name).matches() || value.length > SettingRecord.MAX_VALUE_BYTES) {
+        if (!SETTING_NAME.matcher(name).matches() || value.length > SettingRecord.getMaxValueBytes(name)) {
             throw new IllegalArgumentException("a setting's name must match " + SETTING_NAME + ", and its value of "
-                    + value.length + " bytes must not exceed " + SettingRecord.MAX_VALUE_BYTES);
+                    + value.length + " bytes must not exceed " + SettingRecord.getMaxValueBytes(name));
         }
         SettingRecord current = state.findSetting(name);
         if (current == null && !canAddSetting(name)) {

@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param functions the only functions that it can call, or empty for all of its scope
  * @param tables the only tables that it can read, or empty for all
- * @param secretHashes one, or during a rotation two, of which the first is the older
+ * @param secretHashes one, or during a rotation several, the oldest first
  */
 public record Token(String name, Scope scope, List<String> functions, List<String> tables, List<String> secretHashes) {
     /** The name of the tokens with which nodes call each other. No operator can give a token this name. */

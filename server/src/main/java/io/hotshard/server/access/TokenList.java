@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** The directory's setting with all valid tokens. Each method that changes it throws IllegalArgumentException if it cannot. */
 public record TokenList(int formatVersion, List<Token> tokens) {
-    public static final String SETTING_NAME = "tokens";
+    public static final String SETTING_NAME = SettingRecord.TOKENS_NAME;
 
     /** The version of the setting while it is absent. */
     public static final long INITIAL_VERSION = 0;
@@ -48,38 +48,51 @@ public record TokenList(int formatVersion, List<Token> tokens) {
         if (tokens.stream().anyMatch(other -> other.name().equals(token.name()))) {
             throw new IllegalArgumentException("token '" + token.name() + "' exists; rotate it, or use another name");
         }
-        return new TokenList(
+        TokenList extended = new TokenList(
                 formatVersion,
                 Stream.concat(tokens.stream(), Stream.of(token))
                         .sorted(Comparator.comparing(Token::name))
                         .toList());
+        // The rest of the setting's space is for rotations.
+        if (Documents.encodeJson(extended).length > SettingRecord.MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException("with token '" + token.name() + "', the list of tokens would exceed "
+                    + SettingRecord.MAX_VALUE_BYTES + " bytes; first revoke a token, or finish a rotation");
+        }
+        return extended;
     }
 
+    /** Returns an equal list if no token has that name. */
     TokenList removeToken(String name) {
-        Token removed = getToken(name);
         return new TokenList(
                 formatVersion,
-                tokens.stream().filter(token -> !token.equals(removed)).toList());
+                tokens.stream().filter(token -> !token.name().equals(name)).toList());
     }
 
+    /** Keeps the secret of an unfinished rotation, which clients can be using. */
     TokenList startRotation(String name, String secretHash) {
         Token token = getToken(name);
-        if (token.secretHashes().size() > 1) {
-            throw new IllegalArgumentException(
-                    "token '" + name + "' already has two secrets; end that rotation with --finish");
-        }
-        return removeToken(name)
-                .addToken(token.withSecretHashes(List.of(token.secretHashes().getFirst(), secretHash)));
+        return replaceSecrets(
+                token,
+                Stream.concat(token.secretHashes().stream(), Stream.of(secretHash))
+                        .toList());
     }
 
+    /** Keeps only the newest secret. */
     TokenList finishRotation(String name) {
         Token token = getToken(name);
-        if (token.secretHashes().size() == 1) {
-            throw new IllegalArgumentException(
-                    "token '" + name + "' has one secret, so there is no rotation to finish");
-        }
-        return removeToken(name)
-                .addToken(token.withSecretHashes(List.of(token.secretHashes().getLast())));
+        return replaceSecrets(token, List.of(token.secretHashes().getLast()));
+    }
+
+    List<String> listNames() {
+        return tokens.stream().map(Token::name).toList();
+    }
+
+    private TokenList replaceSecrets(Token token, List<String> secretHashes) {
+        return new TokenList(
+                formatVersion,
+                tokens.stream()
+                        .map(other -> other.equals(token) ? token.withSecretHashes(secretHashes) : other)
+                        .toList());
     }
 
     boolean containsSecret(String secretHash) {
@@ -90,7 +103,6 @@ public record TokenList(int formatVersion, List<Token> tokens) {
         return tokens.stream()
                 .filter(token -> token.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("token '" + name + "' is not one of "
-                        + tokens.stream().map(Token::name).toList()));
+                .orElseThrow(() -> new IllegalArgumentException("token '" + name + "' is not one of " + listNames()));
     }
 }

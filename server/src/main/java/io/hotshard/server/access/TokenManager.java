@@ -9,6 +9,8 @@ import io.hotshard.server.config.Credentials;
 import io.hotshard.server.deploy.Deployer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Changes the tokens of a running cluster. Methods block until all live nodes have applied the change. */
@@ -61,14 +63,29 @@ public final class TokenManager {
         return new IssuedSecret(secret, updateTokens(tokens -> tokens.startRotation(name, Token.hashSecret(secret))));
     }
 
-    /** Returns the nodes that still accept the older secret. */
+    /** Returns the nodes that still accept the older secrets. */
     public List<Integer> finishRotation(String name) throws IOException {
         return updateTokens(tokens -> tokens.finishRotation(name));
     }
 
-    /** Returns the nodes that still accept the token. */
+    /**
+     * Returns the nodes that still accept the token. An unknown name can be misspelled, or that of an interrupted revocation.
+     * So it throws IllegalArgumentException, but only after the same wait for the nodes.
+     */
     public List<Integer> revokeToken(String name) throws IOException {
-        return updateTokens(tokens -> tokens.removeToken(name));
+        Set<String> knownNames = new TreeSet<>();
+        List<Integer> pendingNodeIds = updateTokens(tokens -> {
+            knownNames.addAll(tokens.listNames());
+            return tokens.removeToken(name);
+        });
+        if (!knownNames.contains(name)) {
+            throw new IllegalArgumentException("token '" + name + "' is not one of " + knownNames
+                    + "; if an earlier command has revoked it, "
+                    + (pendingNodeIds.isEmpty()
+                            ? "no node accepts it"
+                            : "nodes " + pendingNodeIds + " can still accept it"));
+        }
+        return pendingNodeIds;
     }
 
     /** No command can remove its own secret, so an admin token always remains, and somebody has its secret. */

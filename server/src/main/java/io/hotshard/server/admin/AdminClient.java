@@ -43,6 +43,7 @@ public final class AdminClient {
     private static final Duration COMMAND_REPEAT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(200);
     private final Surveyor surveyor;
+    private final Surveyor probingSurveyor;
     private final NodeHttpClient http;
     private final NodeHttpClient commandHttp;
 
@@ -55,11 +56,20 @@ public final class AdminClient {
         this.http = new NodeHttpClient(cluster, token, requestTimeout);
         this.commandHttp = new NodeHttpClient(cluster, token, COMMAND_TIMEOUT);
         this.surveyor = new Surveyor(cluster, http);
+        this.probingSurveyor = new Surveyor(
+                cluster,
+                new NodeHttpClient(cluster, token, requestTimeout.plus(AdminPaths.PROBE_TIMEOUT)),
+                AdminPaths.STATUS + "?" + AdminPaths.AWAIT_PROBES_PARAMETER + "=true");
     }
 
     /** Asks all nodes at once. A node that gives no report appears as unreachable. */
     public ClusterStatus getClusterStatus() {
         return surveyCluster().status();
+    }
+
+    /** Like {@link #getClusterStatus}, but restartSafe counts only the connections that have just answered a probe. */
+    public ClusterStatus probeClusterStatus() {
+        return probingSurveyor.surveyCluster().status();
     }
 
     /** Returns {@link #getClusterStatus} with the nodes' own reports. */
@@ -169,7 +179,7 @@ public final class AdminClient {
         waitUntil(
                 () -> {
                     runCommand(new Command.PrepareStop(nodeId), hasCopied, timeout);
-                    return getClusterStatus();
+                    return probeClusterStatus();
                 },
                 status -> status.nodes().stream().allMatch(node -> node.nodeId() != nodeId || node.restartSafe()),
                 COMMAND_REPEAT_INTERVAL,

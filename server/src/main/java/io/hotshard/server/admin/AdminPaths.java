@@ -1,10 +1,19 @@
 package io.hotshard.server.admin;
 
+import java.time.Duration;
+
 /** The HTTP paths for operators. Each addresses the node that receives it. */
 public final class AdminPaths {
     public static final String PREFIX = "/v1/admin/";
     public static final String STATUS = "/v1/admin/status";
     public static final String CHANGES = "/v1/admin/changes";
+
+    /** A query parameter of STATUS, with which the node first tests its connections to the other replicas of its shards. */
+    public static final String AWAIT_PROBES_PARAMETER = "awaitProbes";
+
+    /** Bounds that test. A node of release 0.4.0 answers a probe within 2 s. */
+    public static final Duration PROBE_TIMEOUT = Duration.ofMillis(2_500);
+
     public static final String VERDICT = "/v1/admin/verdict";
     public static final String CLUSTER_STATE = "/v1/admin/cluster-state";
     /** Answers 200 if the node knows that the tokens are those of init, and otherwise 409. */

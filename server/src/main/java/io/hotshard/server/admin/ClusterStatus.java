@@ -41,7 +41,7 @@ public record ClusterStatus(
         return verdict.health().isFullyReplicated();
     }
 
-    /** Any caller can claim a missing commit, so such a warning alone must not block a procedure such as a rolling restart. */
+    /** Any caller can claim a missing commit, so an operator can choose to ignore that warning. */
     public boolean hasProblemBesidesClientClaims() {
         return !healthy()
                 || !quarantines.isEmpty()

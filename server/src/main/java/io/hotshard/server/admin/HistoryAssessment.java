@@ -41,7 +41,8 @@ final class HistoryAssessment {
 
     static String describeClientClaim(int shardId) {
         return "missing a commit that a client claims to have seen, so that client's calls fail; if disks were lost or restored, restore later copies, or see 'hotshard recover --shard "
-                + shardId + "'";
+                + shardId
+                + "'; otherwise the claim is false, and 'hotshard status --check --ignore-client-claims' ignores it";
     }
 
     private static ShardSummary addWitnessProblem(ShardSummary shard, WitnessStatus witnesses) {

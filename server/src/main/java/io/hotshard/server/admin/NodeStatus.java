@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node reports about itself.
  *
- * @param connectedNodeIds the nodes to which this one has a connection
+ * @param connectedNodeIds the nodes to which this one has a connection without an overdue probe
  * @param relayNodeIds the nodes through which clients reach this one's leaders; empty unless it is hot
  * @param partitionKinds the kinds that the application declares, such as event
  * @param shards the open replicas in the order of their IDs, so that a replica of the directory is last
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the values that node.json or the cluster gives, by key
  * @param cachedDirectoryVersion that of the state on the node's disk, or null from a release that does not report it
  * @param clusterId null from a release that does not report it, as are rowMemoryBytes and diskStalled
- * @param diskStalled whether a small periodic write to the data directory has been unfinished for 10 s
+ * @param diskStalled whether a small periodic write to the data directory has hung or failed for 10 s
  */
 public record NodeStatus(
         int nodeId,

@@ -55,6 +55,7 @@ final class Surveyor {
 
     private final ClusterFile cluster;
     private final NodeHttpClient http;
+    private final String statusPath;
 
     /** The nodes of the cluster file, and the other nodes of the cluster states fetched so far. */
     private final Map<Integer, ClusterFile.Node> nodesById = new ConcurrentSkipListMap<>();
@@ -69,6 +70,11 @@ final class Surveyor {
     private final Map<Integer, Long> timeoutTimesNsByNodeId = new ConcurrentHashMap<>();
 
     Surveyor(ClusterFile cluster, NodeHttpClient http) {
+        this(cluster, http, AdminPaths.STATUS);
+    }
+
+    Surveyor(ClusterFile cluster, NodeHttpClient http, String statusPath) {
+        this.statusPath = statusPath;
         this.cluster = cluster;
         this.http = http;
         addUnseenNodes(cluster.nodes());
@@ -165,7 +171,7 @@ final class Surveyor {
     }
 
     NodeStatus getNodeStatus(int nodeId) throws IOException {
-        NodeStatus status = MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
+        NodeStatus status = MAPPER.readValue(fetchBody(nodeId, statusPath), NodeStatus.class);
         // Jackson leaves an absent field null. This is the newest field that the assessment needs.
         if (status.cpu() == null) {
             throw new IOException(

@@ -3,6 +3,7 @@ package io.hotshard.server.config;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.net.Addresses;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -10,12 +11,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Renews a cluster's certificates without contacting it, so also after they have expired. The authority keeps its name
  * and its key, so old and new files trust each other and can be replaced in any order.
  */
 public final class CertificateRenewal {
+    private static final Pattern OUTPUT_PATH =
+            Pattern.compile("(shared|node-[0-9]+)(/(ca[.]crt|node(-[0-9]+)?[.](crt|key)|config[0-9]+[.]tmp))?");
+
     private CertificateRenewal() {}
 
     /**
@@ -37,7 +43,7 @@ public final class CertificateRenewal {
             for (Path path : NodeIssuer.listClusterFiles(clusterFilePath)) {
                 renewedFiles.put(path, replaceAuthority(ClusterFile.readFile(path), authority));
             }
-            ConfigFiles.createEmptyDirectory(outputDirectory);
+            createOutputDirectory(outputDirectory);
             if (NodeDirectory.isShared(directory)) {
                 NodeDirectory.createSharedDirectory(outputDirectory);
             }
@@ -55,6 +61,19 @@ public final class CertificateRenewal {
             }
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot renew the certificates: " + e.getMessage(), e);
+        }
+    }
+
+    /** Accepts the output of an earlier renewal, which can have been interrupted. Its certificates remain valid. */
+    private static void createOutputDirectory(Path directory) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        try (Stream<Path> paths = Files.walk(directory)) {
+            if (!paths.skip(1)
+                    .allMatch(path -> OUTPUT_PATH
+                            .matcher(directory.relativize(path).toString())
+                            .matches())) {
+                throw new ConfigurationException("directory " + directory + " is not empty; give a new or empty one");
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param applicationToken the first secret of the token "application"
  * @param adminToken the first secret of the token "admin"
  * @param nodeSecrets a node presents the first, and accepts all
- * @param nodeSecret a released node.json has this instead of nodeSecrets; null after construction
+ * @param nodeSecret the only secret in a node.json from before 0.4.0. It becomes the first of nodeSecrets unless it is one of
+ *     them, and is null after construction.
  */
 public record Credentials(
         String applicationToken,
@@ -31,11 +33,15 @@ public record Credentials(
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public Credentials {
-        if ((nodeSecrets == null) == (nodeSecret == null) || (nodeSecrets != null && nodeSecrets.isEmpty())) {
-            throw new ConfigurationException("give nodeSecrets with at least one secret, and no nodeSecret beside it");
+        nodeSecrets = Objects.requireNonNullElse(nodeSecrets, List.of());
+        if (nodeSecret != null && !nodeSecrets.contains(nodeSecret)) {
+            nodeSecrets =
+                    Stream.concat(Stream.of(nodeSecret), nodeSecrets.stream()).toList();
         }
-        nodeSecrets = nodeSecret == null ? nodeSecrets : List.of(nodeSecret);
         nodeSecret = null;
+        if (nodeSecrets.isEmpty()) {
+            throw new ConfigurationException("give nodeSecrets with at least one secret");
+        }
         long validCount = Stream.concat(Stream.of(applicationToken, adminToken), nodeSecrets.stream())
                 .filter(secret ->
                         secret != null && secret.length() >= MIN_SECRET_LENGTH && secret.length() <= MAX_SECRET_LENGTH)
@@ -70,6 +76,16 @@ public record Credentials(
     /** Does the same for its other requests to its peers, which need the scope admin. */
     public String derivePeerToken(String secret) {
         return computeCode(secret, ("peer " + adminToken).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns a key that can be guessed only together with the random adminToken, even if an operator has chosen secret. */
+    public String deriveProofKey(String secret) {
+        return computeCode(secret, ("proof " + adminToken).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns whether secret has the length and the digits of {@link #generateSecret}. */
+    public static boolean hasGeneratedFormat(String secret) {
+        return secret.length() == 2 * SECRET_BYTES && secret.chars().allMatch(HexFormat::isHexDigit);
     }
 
     /** Returns a message authentication code in hexadecimal digits. */

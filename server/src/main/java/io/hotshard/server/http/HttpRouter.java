@@ -7,8 +7,8 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
 import io.hotshard.protocol.Hello;
-import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.access.AuditLog;
 import io.hotshard.server.access.Scope;
 import io.hotshard.server.access.Token;
 import io.hotshard.server.access.TokenAuthority;
@@ -35,12 +35,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Authorizes requests and passes them to routes. Thread-safe. */
 public final class HttpRouter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HttpRouter.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final Token ANONYMOUS = Token.createUnlisted("(anonymous)", Scope.MONITOR);
 
@@ -62,6 +59,7 @@ public final class HttpRouter {
 
     private final NodeIdentity identity;
     private final TokenAuthority tokens;
+    private final AuditLog auditLog = new AuditLog();
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
     private final Semaphore operatorBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_OPERATOR_BODY_COUNT);
@@ -136,12 +134,10 @@ public final class HttpRouter {
             if (route.method().equals(request.method()) && route.matchesPath(uri.path())) {
                 Token token =
                         requireAccess(route.access(), channel, request.headers().get(HttpHeaderNames.AUTHORIZATION));
-                if (route.access() == Access.ADMIN && !token.isNodeToken()) {
-                    LOGGER.info(
-                            "token={} requests {} {}",
-                            token.name(),
-                            request.method(),
-                            LogText.escapeControlCharacters(request.uri()));
+                if (route.access() == Access.ADMIN) {
+                    auditLog.logRequest(token, request.method() + " " + request.uri());
+                } else if (route.access() == Access.EXPORT) {
+                    auditLog.logTransfer(channel, token, request.method() + " " + route.path());
                 }
                 if (failsPrecondition(request)) {
                     return completedFuture(ApiResponse.createRefusal(

@@ -3,7 +3,9 @@ package io.hotshard.server.net;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /**
@@ -12,6 +14,13 @@ import java.util.SequencedSet;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver, and a failed close needs no handling.
 public final class ConnectionLimit {
+    /** The connections that do not count as clients'. Each kind has its own limit, so that none locks out another. */
+    public enum Exemption {
+        NODE,
+        ADMIN,
+        EXPORT
+    }
+
     private static final int MIN_PENDING_LIMIT = 1024;
     /** For the replicas' files, and the connections with 1,000 other nodes. */
     private static final long MAX_RESERVED_DESCRIPTORS = 16_384;
@@ -26,6 +35,7 @@ public final class ConnectionLimit {
     /** The pending channels that have presented a token, which are not in pendingChannels. Oldest first. */
     private final SequencedSet<Channel> authenticatedChannels = new LinkedHashSet<>();
 
+    private final Map<Exemption, Integer> exemptCounts = new EnumMap<>(Exemption.class);
     private int clientCount;
 
     /** Lowers configuredLimit as far as the process's limit of file descriptors requires. */
@@ -42,7 +52,7 @@ public final class ConnectionLimit {
     public synchronized void addPendingChannel(Channel channel) {
         pendingChannels.add(channel);
         channel.closeFuture().addListener(_ -> removePendingChannel(channel));
-        if (pendingChannels.size() + authenticatedChannels.size() > maxPendingCount) {
+        if (pendingChannels.size() + authenticatedChannels.size() + countExemptChannels() > maxPendingCount) {
             (authenticatedChannels.size() > maxPendingCount / 2 ? authenticatedChannels : pendingChannels)
                     .removeFirst()
                     .close();
@@ -72,16 +82,36 @@ public final class ConnectionLimit {
         return true;
     }
 
+    /** Counts channel as a client's only beyond the limit of exemption. These limits take up to half of the pending one. */
+    public synchronized boolean admitExemptChannel(Channel channel, Exemption exemption) {
+        if (exemptCounts.getOrDefault(exemption, 0) >= maxPendingCount / 2 / Exemption.values().length) {
+            return admitClient(channel);
+        }
+        changeExemptCount(exemption, 1);
+        removePendingChannel(channel);
+        channel.closeFuture().addListener(_ -> changeExemptCount(exemption, -1));
+        return true;
+    }
+
     public int getMaxClientCount() {
         return maxClientCount;
     }
 
+    /** Includes the exempt connections. */
     public synchronized int getClientCount() {
-        return clientCount;
+        return clientCount + countExemptChannels();
     }
 
     public String describeRefusal() {
         return "the node has maxClientConnections=" + maxClientCount;
+    }
+
+    private int countExemptChannels() {
+        return exemptCounts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    private synchronized void changeExemptCount(Exemption exemption, int difference) {
+        exemptCounts.merge(exemption, difference, Integer::sum);
     }
 
     private synchronized void removeClient() {

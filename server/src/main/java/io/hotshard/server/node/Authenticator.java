@@ -14,6 +14,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.ReleaseName;
+import io.hotshard.server.access.AuditLog;
 import io.hotshard.server.access.FrameFilter;
 import io.hotshard.server.access.Token;
 import io.hotshard.server.access.TokenAuthority;
@@ -21,6 +22,7 @@ import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.net.ConnectionLimit;
+import io.hotshard.server.net.ConnectionLimit.Exemption;
 import io.hotshard.server.net.PartialFrameLimit;
 import io.hotshard.server.net.TlsInputMeter;
 import io.hotshard.server.net.UnsentByteLimit;
@@ -28,6 +30,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -40,6 +43,7 @@ final class Authenticator {
     private final TokenAuthority tokens;
     private final Supplier<Catalog> catalogSupplier;
     private final SecretProof secretProof;
+    private final AuditLog auditLog = new AuditLog();
     private final long helloTimeoutMs;
 
     private final FrameDispatcher dispatcher;
@@ -133,7 +137,7 @@ final class Authenticator {
                 connection.closeWithError(refusal.getErrorCode(), String.valueOf(refusal.getMessage()));
                 return;
             }
-            if (!clientLimit.admitClient(channel)) {
+            if (!tryAdmitChannel(channel, token)) {
                 connection.closeWithError(ErrorCode.OVERLOADED, clientLimit.describeRefusal());
             } else {
                 TlsInputMeter.removeFromChannel(channel);
@@ -144,18 +148,32 @@ final class Authenticator {
                 connection.watchRevocations(dispatcher::getLastRevocationNs);
                 FrameFilter filter =
                         token.allowsAllCalls() ? null : new FrameFilter(token, catalogSupplier, connection::sendFrame);
+                Consumer<byte[]> auditor = token.allowsExports()
+                        ? frame -> auditLog.logFrame(channel, token, frame, catalogSupplier.get())
+                        : _ -> {};
                 directoryPublisher.addSubscriber(connection);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, filter, dispatcher, faults));
+                channel.pipeline()
+                        .replace(this, null, new ClientHandler(connection, filter, auditor, dispatcher, faults));
                 FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
                 channel.pipeline().addLast(partialFrameLimit.createHandler(decoder::getBufferedBytes));
             }
         }
 
+        private boolean tryAdmitChannel(SocketChannel channel, Token token) {
+            if (token.isNodeToken()) {
+                return clientLimit.admitExemptChannel(channel, Exemption.NODE);
+            }
+            return switch (token.scope()) {
+                case ADMIN -> clientLimit.admitExemptChannel(channel, Exemption.ADMIN);
+                case EXPORT -> clientLimit.admitExemptChannel(channel, Exemption.EXPORT);
+                case MONITOR, READ, WRITE -> clientLimit.admitClient(channel);
+            };
+        }
+
         private void admitPeer(Hello hello) {
-            if (secretProof.isValidRequest(hello)) {
-                connection.sendFrame(secretProof
-                        .createResponse(hello, peers.getProcess().getVersions())
-                        .encodeFrame());
+            Hello proof = secretProof.answerRequest(hello, peers.getProcess().getVersions());
+            if (proof != null) {
+                connection.sendFrame(proof.encodeFrame());
             } else if (!credentials.isNodeSecret(hello.token())) {
                 connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the node secret is not that of this cluster");
             } else if (hello.probe()) {

@@ -7,39 +7,47 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Syncs a byte periodically on a thread of its own, so that a hung disk shows although no shard writes. Thread-safe. */
+/** Syncs a byte periodically on a thread of its own, so that a hung or failing disk shows although no shard writes. Thread-safe. */
 final class DiskProbe implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskProbe.class);
     private static final String FILE_NAME = "disk-probe";
     private static final long INTERVAL_MS = 2000;
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+    /** With less free space, a write can fail for lack of it, which the replicas report as such. */
+    private static final long MIN_USABLE_BYTES = 1024 * 1024;
 
     private final FileSystem files;
     private final InjectedFaults faults;
+    private final LongSupplier monotonicClockNs;
     private final ScheduledExecutorService executor;
 
     /** It is unlinked while it is open, so the data directory has no further file. The executor's thread only. */
     private FileSystem.@Nullable OpenFile file;
 
-    /** The System.nanoTime() at which the running probe began. */
+    /** When the running probe began, or the first of the failed ones that precede it. */
     private volatile @Nullable Long startNs;
 
-    DiskProbe(String threadName, FileSystem files, InjectedFaults faults) {
+    DiskProbe(String threadName, FileSystem files, InjectedFaults faults, LongSupplier monotonicClockNs) {
+        this.monotonicClockNs = monotonicClockNs;
         this.files = files;
         this.faults = faults;
         executor = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name(threadName).daemon().factory());
+    }
+
+    void startProbing() {
         var _ = executor.scheduleWithFixedDelay(
                 () -> FatalFailures.runGuarded(this::runProbe), 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     boolean isStalled() {
         Long runningStartNs = startNs;
-        return runningStartNs != null && System.nanoTime() - runningStartNs >= STALL_TIMEOUT_NS;
+        return runningStartNs != null && monotonicClockNs.getAsLong() - runningStartNs >= STALL_TIMEOUT_NS;
     }
 
     /** Does not wait for a running probe, which can hang. */
@@ -51,18 +59,25 @@ final class DiskProbe implements AutoCloseable {
         }
     }
 
-    private void runProbe() {
-        startNs = System.nanoTime();
-        runTask(faults.delayTask(_ -> syncByte()));
-        startNs = null;
+    void runProbe() {
+        if (startNs == null) {
+            startNs = monotonicClockNs.getAsLong();
+        }
+        // The creation of the file also fails for lack of inodes or descriptors, which does not stop the replicas.
+        if (runTask(faults.delayTask(_ -> syncByte()))
+                || file == null
+                || runTask(_ -> files.getUsableBytes() < MIN_USABLE_BYTES)) {
+            startNs = null;
+        }
     }
 
-    /** A disk that returns errors does not hang, and the replicas report those. */
-    private void runTask(Disk.Task<Boolean> task) {
+    /** Returns the result of task, or false if it fails. */
+    private boolean runTask(Disk.Task<Boolean> task) {
         try {
-            task.run(files);
+            return task.run(files);
         } catch (IOException e) {
             LOGGER.debug("The disk probe failed", e);
+            return false;
         }
     }
 

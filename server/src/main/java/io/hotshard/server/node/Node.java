@@ -242,6 +242,11 @@ public final class Node implements AutoCloseable {
         return draining;
     }
 
+    /** See {@link PeerLinks#probeReplicaPeers}. */
+    public CompletableFuture<?> probeReplicaPeers() {
+        return peers.probeReplicaPeers(getClusterState());
+    }
+
     public CompletableFuture<NodeStatus> collectStatus() {
         return collectStatus(runtime.getReplicas());
     }

@@ -7,15 +7,22 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.transport.KeepAliveMonitor;
 import io.hotshard.transport.ResponseDeadline;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the frames of one authenticated connection to a peer, and closes it if the peer stops responding. */
 final class PeerHandler extends FrameHandler {
     private final PeerLink link;
     private final FrameDispatcher dispatcher;
     private final TokenListExchange tokenExchange;
+    /** Null unless a probe awaits an answer. */
+    private @Nullable CompletableFuture<@Nullable Void> probe;
+
     private boolean hasReadFrame;
     private String closeReason = "the connection closed";
 
@@ -38,8 +45,11 @@ final class PeerHandler extends FrameHandler {
     @Override
     void handleFrame(FrameType type, byte[] frame) {
         hasReadFrame = true;
-        if (type == FrameType.ACKNOWLEDGEMENT) {
+        if (type == FrameType.ACKNOWLEDGEMENT || type == FrameType.KEEP_ALIVE) {
             connection.getKeepAlive().recordAcknowledgement();
+            if (type == FrameType.KEEP_ALIVE) {
+                sendEmptyFrame(FrameType.ACKNOWLEDGEMENT);
+            }
             return;
         }
         connection.getKeepAlive().recordReceivedFrame();
@@ -47,7 +57,7 @@ final class PeerHandler extends FrameHandler {
             adoptVersion(ClusterVersions.decode(Frames.readBody(frame)));
         } else if (type == FrameType.TOKEN_LIST) {
             tokenExchange.receiveList(frame);
-        } else if (type != FrameType.KEEP_ALIVE && !tokenExchange.isOutdatedRequest(type, frame)) {
+        } else if (!tokenExchange.isOutdatedRequest(type, frame)) {
             dispatchFrame(type, frame);
         }
     }
@@ -66,6 +76,37 @@ final class PeerHandler extends FrameHandler {
             connection.getKeepAlive().recordPartialFrame();
         }
         hasReadFrame = false;
+        endProbe();
+    }
+
+    /** The result completes when the peer has sent any byte, the connection has closed, or the link is marked as overdue. */
+    CompletableFuture<?> sendProbe() {
+        if (probe != null) {
+            return probe;
+        }
+        CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
+        probe = started;
+        connection.getKeepAlive().recordSentFrame();
+        sendEmptyFrame(FrameType.KEEP_ALIVE);
+        Runnable expireProbe = () -> {
+            if (!started.isDone()) {
+                link.setOverdueProbe(true);
+                started.complete(null);
+            }
+        };
+        var _ = connection
+                .getChannel()
+                .eventLoop()
+                .schedule(expireProbe, AdminPaths.PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        return started;
+    }
+
+    private void endProbe() {
+        if (probe != null) {
+            link.setOverdueProbe(false);
+            probe.complete(null);
+            probe = null;
+        }
     }
 
     /** See {@link KeepAliveMonitor#checkConnection}. */
@@ -112,5 +153,6 @@ final class PeerHandler extends FrameHandler {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         link.removeConnection(connection, closeReason);
+        endProbe();
     }
 }

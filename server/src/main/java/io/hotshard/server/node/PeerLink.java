@@ -12,6 +12,7 @@ import io.hotshard.server.config.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -60,6 +61,7 @@ final class PeerLink {
     /** Whether a dial is in progress, or waits for its backoff. */
     private boolean dialing;
 
+    private volatile boolean hasOverdueProbe;
     private long frameCount;
     private String loggedFailure = "";
 
@@ -128,8 +130,18 @@ final class PeerLink {
     }
 
     /** Any thread. */
-    boolean isConnected() {
-        return dialed != null || accepted != null;
+    boolean isResponsive() {
+        return (dialed != null || accepted != null) && !hasOverdueProbe;
+    }
+
+    /** See {@link PeerHandler#sendProbe}. */
+    CompletableFuture<?> probeConnection() {
+        PeerHandler handler = findHandler(findActiveConnection());
+        return handler == null ? CompletableFuture.completedFuture(null) : handler.sendProbe();
+    }
+
+    void setOverdueProbe(boolean isOverdue) {
+        hasOverdueProbe = isOverdue;
     }
 
     void checkConnections() {
@@ -143,9 +155,16 @@ final class PeerLink {
     }
 
     private static void visitHandler(@Nullable Connection connection, Consumer<PeerHandler> action) {
-        if (connection != null && connection.getChannel().pipeline().last() instanceof PeerHandler handler) {
+        PeerHandler handler = findHandler(connection);
+        if (handler != null) {
             action.accept(handler);
         }
+    }
+
+    private static @Nullable PeerHandler findHandler(@Nullable Connection connection) {
+        return connection != null && connection.getChannel().pipeline().last() instanceof PeerHandler handler
+                ? handler
+                : null;
     }
 
     /** Sends a CLUSTER_VERSION frame on both connections. Unlike other frames, it is lost only with its connection. */

@@ -106,13 +106,12 @@ final class PeerLinks implements NodeTransport {
      * and to those that it needs during the sale of an isolated partition.
      */
     void applyState(ClusterState state) {
-        Stream<Integer> replicaPeerIds = state.getShardsWithMember(nodeId).stream()
-                .flatMap(shard -> shard.replicas().listMemberNodeIds().stream());
         Stream<Integer> relayPeerIds = state.getDataShards().stream()
                 .filter(ShardRecord::isIsolatedByOperator)
                 .flatMap(shard ->
                         RelayAssignment.listPeerNodeIds(state.getDirectory(), shard.shardId(), nodeId).stream());
-        Set<Integer> shardPeerIds = Stream.concat(replicaPeerIds, relayPeerIds).collect(Collectors.toSet());
+        Set<Integer> shardPeerIds =
+                Stream.concat(streamReplicaNodeIds(state), relayPeerIds).collect(Collectors.toSet());
         boolean isMember = state.getNodes().stream().anyMatch(node -> node.nodeId() == nodeId && !node.isRemoved());
         NodeGrid grid = new NodeGrid(state.getDirectory());
         boolean isFullMesh = NodeGrid.isFullMesh(
@@ -129,11 +128,30 @@ final class PeerLinks implements NodeTransport {
         });
     }
 
+    private Stream<Integer> streamReplicaNodeIds(ClusterState state) {
+        return state.getShardsWithMember(nodeId).stream()
+                .flatMap(shard -> shard.replicas().listMemberNodeIds().stream());
+    }
+
+    /**
+     * Tests the connections to the nodes that share a shard with this one, since those between followers are idle. The result
+     * completes once {@link #listConnectedNodeIds} omits those that did not answer.
+     */
+    CompletableFuture<?> probeReplicaPeers(ClusterState state) {
+        return CompletableFuture.completedFuture(state)
+                .thenComposeAsync(
+                        _ -> CompletableFuture.allOf(streamReplicaNodeIds(state)
+                                .distinct()
+                                .map(peerNodeId -> getLink(peerNodeId).probeConnection())
+                                .toArray(CompletableFuture<?>[]::new)),
+                        loop);
+    }
+
     /** {@link KeepAliveMonitor} closes a connection whose packets are dropped. */
     List<Integer> listConnectedNodeIds() {
         return IntStream.range(0, links.length())
                 .mapToObj(links::get)
-                .filter(link -> link != null && link.isConnected())
+                .filter(link -> link != null && link.isResponsive())
                 .map(PeerLink::getPeerNodeId)
                 .toList();
     }

@@ -103,7 +103,8 @@ final class ServerPlatform implements NodePlatform {
         directoryPublisher = new DirectoryPublisher(
                 runtime.getDispatcher(), runtime.getState().getDirectory());
         speedMeter = new CpuSpeedMeter(name + "-cpu", loops.getLoops());
-        diskProbe = new DiskProbe(name + "-disk-probe", agentDisk.getFileSystem(), faults);
+        diskProbe = new DiskProbe(name + "-disk-probe", agentDisk.getFileSystem(), faults, System::nanoTime);
+        diskProbe.startProbing();
     }
 
     NodeRuntime getRuntime() {

@@ -52,6 +52,26 @@ final class CertificateRenewalTest {
     }
 
     @Test
+    void repeatsInterruptedRenewalIntoSameDirectory() throws IOException {
+        try (TestCluster cluster = createCluster(directory)) {
+            Path clusterFile = directory.resolve("cluster.json");
+            CertificateRenewal.renewCertificates(
+                    clusterFile, cluster.file.nodes().subList(0, 1), otherDirectory, Instant.now());
+
+            CertificateRenewal.renewCertificates(clusterFile, cluster.file.nodes(), otherDirectory, Instant.now());
+
+            for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+                cluster.installCertificates(nodeId, otherDirectory);
+            }
+            cluster.startAllNodes();
+            assertThrows(
+                    ConfigurationException.class,
+                    () -> CertificateRenewal.renewCertificates(
+                            clusterFile, cluster.file.nodes(), directory, Instant.now()));
+        }
+    }
+
+    @Test
     void resumesClusterWhoseCertificatesHaveExpired() throws IOException, CertificateException {
         try (TestCluster cluster = createCluster(directory).startAllNodes()) {
             cluster.fundWallets();
