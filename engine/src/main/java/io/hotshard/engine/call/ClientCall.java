@@ -194,7 +194,7 @@ public final class ClientCall extends TransactionCall {
         return new Caller(connection, callId);
     }
 
-    /** Returns the function under which statistics and logs show this call. A paused function's call is an InvalidCall. */
+    /** Returns the function under which statistics count this call. A paused function's call is an InvalidCall. */
     public TransactionFunction<?, ?> getReportedFunction() {
         return function == InvalidCall.FUNCTION
                         && arguments instanceof InvalidCall invalid
@@ -205,7 +205,7 @@ public final class ClientCall extends TransactionCall {
 
     public CallTrace createTrace(long endNs) {
         UUID requestId = new UUID(requestIdHigh, requestIdLow);
-        return new CallTrace(getReportedFunction(), partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
+        return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
     }
 
     @Override

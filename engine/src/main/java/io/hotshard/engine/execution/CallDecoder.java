@@ -98,9 +98,6 @@ final class CallDecoder {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
         if (catalog.isPaused(function)) {
-            if (function.isReadOnly()) {
-                pausedReadCounter.accept(function);
-            }
             return refuseArguments(catalog, call, frame, function, describePause(function), false);
         }
         return (lookahead != null && lookahead.tryBindArguments(call, catalog, function))
@@ -232,6 +229,9 @@ final class CallDecoder {
             TransactionFunction<?, ?> function,
             CallError error,
             boolean isTransient) {
+        if (function.isReadOnly() && error.code() == ErrorCode.FUNCTION_PAUSED) {
+            pausedReadCounter.accept(function);
+        }
         Outcome outcome = isTransient && !error.code().isRetryable() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
         return function.isReadOnly()
                 ? refuseCall(call, error.code(), error.message())

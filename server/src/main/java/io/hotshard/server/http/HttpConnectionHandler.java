@@ -87,6 +87,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     /** The connection closes after a refusal, so the rest of the refused body needs no decoding. */
     private boolean hasRefusedRequest;
 
+    /** Whether a request has ever arrived before the end of the previous response. */
+    private boolean hasPipelined;
+
     private boolean inputEnded;
     /** A watch has no end, so a peer that has gone must not keep it. */
     private boolean isWatching;
@@ -151,6 +154,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         switch (state) {
             case IDLE -> serveMessage(context, message);
             case EXECUTING, WRITING -> {
+                hasPipelined = true;
                 waitingMessages.add(message);
                 context.channel().config().setAutoRead(false);
             }
@@ -235,8 +239,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         source.thenAcceptAsync(
                         response -> {
                             releaseAfterParts(response, requestClass, requestBytes);
-                            boolean dropped =
-                                    canDropResult && !HttpMemory.canHoldResult(response.body().length, responseAccount);
+                            boolean dropped = canDropResult
+                                    && !canHoldResult(response.body().length, responseAccount, requestClass);
                             nextRequestDelayNs = requestClass == RequestClass.ANONYMOUS
                                     ? limitAnonymousResponse(context, dropped ? 0 : response.body().length)
                                     : 0;
@@ -258,6 +262,12 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                     context.close();
                     return null;
                 });
+    }
+
+    private boolean canHoldResult(int bodyBytes, UnsentByteLimit.Account responseAccount, RequestClass requestClass) {
+        return requestClass == RequestClass.ANONYMOUS
+                ? HttpMemory.canHoldAnonymousResult(bodyBytes, responseAccount, hasPipelined)
+                : HttpMemory.canHoldResult(bodyBytes, responseAccount);
     }
 
     private long limitAnonymousResponse(ChannelHandlerContext context, int bodyBytes) {

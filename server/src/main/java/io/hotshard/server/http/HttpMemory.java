@@ -67,6 +67,11 @@ final class HttpMemory {
         return resultBytes <= ReplyFrame.MAX_SMALL_REPLY_BYTES || connection.canHoldLargeResult();
     }
 
+    /** A caller that pipelines need not read any response, so it must leave capacity for scrapers. */
+    static boolean canHoldAnonymousResult(int resultBytes, UnsentByteLimit.Account connection, boolean hasPipelined) {
+        return resultBytes <= ReplyFrame.MAX_SMALL_REPLY_BYTES || connection.canHoldLargeResult(hasPipelined);
+    }
+
     UnsentByteLimit.Account openResponseAccount(Channel channel, RequestClass requestClass) {
         return switch (requestClass) {
             case CALL -> responses.openAccount(channel);

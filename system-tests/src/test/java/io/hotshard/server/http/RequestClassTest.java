@@ -152,18 +152,21 @@ final class RequestClassTest {
     @ValueSource(strings = {NO_AUTHORIZATION, AUTHORIZATION})
     void servesCallsDespiteUnreadResponsesOfOtherRoutes(String authorization) {
         for (int index = 0; index < 200; index++) {
-            HttpPeer peer = createPeer();
-            peer.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-                @Override
-                public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                    ReferenceCountUtil.release(message);
-                }
-            });
-            peer.sendRequest("GET /large", "", authorization);
+            createNonReadingPeer().sendRequest("GET /large", "", authorization);
         }
         assertServesCallsAndProbes();
         assertEquals(
                 429, createPeer().sendRequest("GET /large", "", authorization).status());
+    }
+
+    @Test
+    void servesScrapeDespiteUnreadResponsesOfPipelinedScrapes() {
+        for (int index = 0; index < 90; index++) {
+            HttpPeer peer = createNonReadingPeer();
+            peer.sendText(formatRequest("GET /large", "").repeat(2));
+            peer.channel.runPendingTasks();
+        }
+        assertEquals(200, createPeer().sendRequest("GET /large", "").status());
     }
 
     @Test
@@ -252,6 +255,17 @@ final class RequestClassTest {
     private void assertServesCallsAndProbes() {
         assertEquals(200, createPeer().sendRequest(CALL, "", AUTHORIZATION).status());
         assertEquals(200, createPeer().sendRequest("GET /probe", "").status());
+    }
+
+    private HttpPeer createNonReadingPeer() {
+        HttpPeer peer = createPeer();
+        peer.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                ReferenceCountUtil.release(message);
+            }
+        });
+        return peer;
     }
 
     private HttpPeer createPeer() {
