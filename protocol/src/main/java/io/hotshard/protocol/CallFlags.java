@@ -11,8 +11,10 @@ public final class CallFlags {
     public static final int TRANSCODED = 1 << 2;
     /** The call's partition is the one that the request's home record names. */
     public static final int FOLLOWS_HOME_RECORD = 1 << 3;
-    /** The call has followed only one home record, so a second cannot close a cycle. Release 0.4.0 neither sets nor reads it. */
+    /** The call has followed only one home record, so a second needs no key salt. Release 0.4.0 neither sets nor reads it. */
     public static final int MAY_FORWARD = 1 << 4;
+    /** A {@link HomeLink} follows the arguments. Only {@link CallFrame} sets and sees it. */
+    static final int HAS_HOME_LINK = 1 << 5;
 
     private CallFlags() {}
 }

@@ -52,7 +52,7 @@ public final class CallFrame {
     /** Names no function. It has neither arguments nor a request ID, and its result is a {@link ShardProgress}. */
     public static final int PROGRESS_FUNCTION_ID = 2;
 
-    /** Replaces the function ID of a call that has {@link CallFlags}. Its arguments then end with flags:1 functionId:4. */
+    /** Replaces the function ID of a call that has {@link CallFlags}. Its arguments then end with [HomeLink] flags:1 functionId:4. */
     private static final int FLAGGED_FUNCTION_ID = 3;
 
     /**
@@ -240,16 +240,33 @@ public final class CallFrame {
             long requestIdLow,
             byte[] arguments,
             int flags) {
-        boolean hasFlags = flags != CallFlags.NONE;
+        writeCall(writer, callId, functionId, partitionHash, requestIdHigh, requestIdLow, arguments, flags, null);
+    }
+
+    public static void writeCall(
+            ByteWriter writer,
+            int callId,
+            int functionId,
+            long partitionHash,
+            long requestIdHigh,
+            long requestIdLow,
+            byte[] arguments,
+            int flags,
+            @Nullable HomeLink homeLink) {
+        boolean hasFlags = flags != CallFlags.NONE || homeLink != null;
+        int linkBytes = homeLink == null ? 0 : HomeLink.ENCODED_BYTES;
         writer.writeLong(partitionHash);
         writer.writeInt(callId);
         writer.writeInt(hasFlags ? FLAGGED_FUNCTION_ID : functionId);
         writer.writeLong(requestIdHigh);
         writer.writeLong(requestIdLow);
-        writer.writeVarLong((long) arguments.length + (hasFlags ? SUFFIX_BYTES : 0));
+        writer.writeVarLong((long) arguments.length + (hasFlags ? linkBytes + SUFFIX_BYTES : 0));
         writer.writeBytes(arguments);
+        if (homeLink != null) {
+            homeLink.encode(writer);
+        }
         if (hasFlags) {
-            writer.writeByte(flags);
+            writer.writeByte(homeLink == null ? flags : flags | CallFlags.HAS_HOME_LINK);
             writer.writeInt(functionId);
         }
     }
@@ -441,7 +458,24 @@ public final class CallFrame {
 
     /** Returns the current call's {@link CallFlags}. */
     public int getCallFlags() {
-        return hasFlags() ? frame[nextCallOffset - SUFFIX_BYTES] : CallFlags.NONE;
+        return hasFlags() ? frame[nextCallOffset - SUFFIX_BYTES] & ~CallFlags.HAS_HOME_LINK : CallFlags.NONE;
+    }
+
+    public @Nullable HomeLink getHomeLink() {
+        int suffixBytes = measureSuffixBytes();
+        return suffixBytes > SUFFIX_BYTES
+                ? HomeLink.decode(new ByteReader(frame, nextCallOffset - suffixBytes, HomeLink.ENCODED_BYTES))
+                : null;
+    }
+
+    /** Returns how many bytes of the current call follow its arguments. */
+    private int measureSuffixBytes() {
+        if (!hasFlags()) {
+            return 0;
+        }
+        boolean hasHomeLink = (frame[nextCallOffset - SUFFIX_BYTES] & CallFlags.HAS_HOME_LINK) != 0
+                && nextCallOffset - getArgumentOffset() >= HomeLink.ENCODED_BYTES + SUFFIX_BYTES;
+        return hasHomeLink ? HomeLink.ENCODED_BYTES + SUFFIX_BYTES : SUFFIX_BYTES;
     }
 
     private boolean hasFlags() {
@@ -474,6 +508,6 @@ public final class CallFrame {
     }
 
     public int getArgumentLength() {
-        return nextCallOffset - getArgumentOffset() - (hasFlags() ? SUFFIX_BYTES : 0);
+        return nextCallOffset - getArgumentOffset() - measureSuffixBytes();
     }
 }

@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,6 +85,9 @@ final class ChangedArgumentsTest {
         maskAddress(arguments.address());
         return arguments.address();
     }));
+
+    /** A selector that captures a value would have a computed home. */
+    private static Runnable onMask = () -> {};
 
     @AutoClose
     private final TallyCluster cluster = new TallyCluster(MASKING_CONSTRUCTOR);
@@ -164,6 +168,114 @@ final class ChangedArgumentsTest {
                 assertEquals(Result.ok(new Count(1)), cancellation.requireResult());
             }
         }
+    }
+
+    /** The first call stores no home record: it has the changed bytes, or precedes cluster version 3. */
+    @ParameterizedTest(name = "clusterVersion={0} hostByte={1}")
+    @CsvSource({"2, 7", "3, 0"})
+    void cancelsNoExecutedRequestWithoutHomeRecordDuringPause(int clusterVersion, int hostByte) {
+        try (TallyCluster paused = new TallyCluster(MASKING_CONSTRUCTOR, clusterVersion)) {
+            Requests calls = paused.cluster.getRequests();
+            Result<Count> expectedResult = calls.submitCall(HIT, createAddress(hostByte), requestId)
+                    .get()
+                    .requireResult();
+            paused.deployCatalog(MASKING_CONSTRUCTOR.withPause(new FunctionPause(0, Set.of(HIT.getName()))));
+
+            assertEquals(
+                    expectedResult,
+                    calls.submitCancellation(HIT, createAddress(7), requestId)
+                            .get()
+                            .requireResult());
+        }
+    }
+
+    @Test
+    void reportsNoConflictWhileTheConstructorIsPaused() {
+        sendHit(0).requireResult();
+        sendHit(7).requireResult();
+        cluster.deployCatalog(MASKING_CONSTRUCTOR.withPause(new FunctionPause(0, Set.of(HIT.getName()))));
+
+        assertError(ErrorCode.FUNCTION_PAUSED, sendHit(7));
+    }
+
+    @Test
+    void cancelsNoRequestWhileItsSelectorFailsTransiently() {
+        sendHit(0).requireResult();
+        cluster.deployCatalog(createCatalog(1, defineHit(Address.class, arguments -> {
+            overflowStack();
+            return arguments.address();
+        })));
+
+        assertError(ErrorCode.INVALID_ARGUMENT, cancelHit(7));
+    }
+
+    /** The result does not name the partition of the raw bytes, so only their home record leads to it. */
+    @Test
+    void restoresHomeRecordOfRetry() throws IOException {
+        sendHit(0).requireResult();
+        sendHit(7).requireResult();
+
+        assertResultSurvivesRestores();
+    }
+
+    @ParameterizedTest(name = "secondHostByte={0}")
+    @ValueSource(ints = {1, 7})
+    void executesOnceIfDeployChangesTheRecordedHome(int secondHostByte) throws IOException {
+        // The mask maps 7 to 0, and this selector to secondHostByte. With 7, that is the declared home.
+        Catalog secondCatalog = secondHostByte == 7
+                ? createCatalog(2, HIT)
+                : createCatalog(2, defineHit(Address.class, arguments -> {
+                    setHostByte(arguments.address(), 1);
+                    return arguments.address();
+                }));
+        cluster.deployCatalog(createCatalog(1, defineHit(Address.class, arguments -> {
+            maskAndNotify(arguments.address());
+            return arguments.address();
+        })));
+        onMask = () -> cluster.cluster.getEvents().schedule(0, () -> cluster.deployCatalog(secondCatalog));
+        try {
+            sendHit(7).requireResult();
+        } finally {
+            onMask = () -> {};
+        }
+
+        assertEquals(secondHostByte, requests.exportTable(SUBNETS).getFirst().address()[3]);
+        assertResultSurvivesRestores();
+    }
+
+    /** Restores a backup, and a backup of the restored cluster, under a version that selects a partition without a result. */
+    private void assertResultSurvivesRestores() throws IOException {
+        Catalog catalog = createCatalog(0, defineHit(Address.class, arguments -> {
+            setHostByte(arguments.address(), 2);
+            return arguments.address();
+        }));
+        SimulatedBackup backup = new ScriptedCommand(cluster.cluster, ScriptedCommand.Interceptor.NONE).takeBackup();
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            try (TallyCluster restored = new TallyCluster(catalog)) {
+                new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).restoreBackup(backup);
+                backup = new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).takeBackup();
+                Requests calls = restored.cluster.getRequests();
+                calls.submitCall(HIT, createAddress(7), requestId).get();
+                assertEquals(
+                        List.of(1L),
+                        calls.exportTable(SUBNETS).stream()
+                                .map(Subnet::hitCount)
+                                .toList());
+            }
+        }
+    }
+
+    private static void overflowStack() {
+        throw new StackOverflowError();
+    }
+
+    private static void maskAndNotify(byte[] address) {
+        maskAddress(address);
+        onMask.run();
+    }
+
+    private static void setHostByte(byte[] address, int hostByte) {
+        address[3] = (byte) hostByte;
     }
 
     private void assertResultSurvivesChange(Catalog catalog, Change change) {

@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
@@ -11,14 +12,19 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import java.util.HashMap;
+import io.hotshard.client.core.CallException;
+import io.hotshard.protocol.ClusterVersions;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deploys that change a computed home between a request's home record and its execution. */
 final class HomeForwardingTest {
@@ -29,10 +35,10 @@ final class HomeForwardingTest {
     private static final Table<Account> ACCOUNTS = Table.define(1, "accounts", TallyApplication.KIND, Account.class);
     private static final Visit VISIT = new Visit(100);
 
-    /** Each is deployed as soon as a shard has run the selector with its offset. */
-    private final Map<Long, Catalog> nextCatalogsByOffset = new HashMap<>();
+    /** Each is deployed as soon as a shard has run the selector of the preceding version. */
+    private final Queue<Catalog> nextCatalogs = new ArrayDeque<>();
 
-    private final TransactionFunction<Visit, Account> clientFunction = defineFunction(-1);
+    private final TransactionFunction<Visit, Account> clientFunction = defineFunction(-2, -1);
 
     @AutoClose
     private final TallyCluster cluster = new TallyCluster(createCatalog(0, 0));
@@ -43,21 +49,13 @@ final class HomeForwardingTest {
     @Test
     void executesOnceInTheHomeOfTheRunningVersion() {
         Supplier<CallOutcome<Account>> outcome = requests.submitCall(clientFunction, VISIT, requestId);
-        nextCatalogsByOffset.put(0L, createCatalog(1, 1));
+        nextCatalogs.add(createCatalog(1, 1));
 
         Account expectedAccount = new Account(101, 1);
         assertEquals(Result.ok(expectedAccount), outcome.get().result());
 
         cluster.deployCatalog(createCatalog(2, 0));
-        assertEquals(
-                Result.ok(expectedAccount),
-                requests.submitCall(clientFunction, VISIT, requestId).get().result());
-        assertEquals(
-                Result.ok(expectedAccount),
-                requests.submitCancellation(clientFunction, VISIT, requestId)
-                        .get()
-                        .result());
-        assertEquals(List.of(expectedAccount), requests.exportTable(ACCOUNTS));
+        assertSingleExecution(cluster, expectedAccount);
     }
 
     @Test
@@ -72,32 +70,97 @@ final class HomeForwardingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a request is forwarded only once", withExceptions = AssertionFailedError.class)
     void executesAfterTwoChangesOfItsHome() {
         assertEquals(
                 Result.ok(new Account(100, 1)), callDuringDeployAndRollback().result());
     }
 
+    @Test
+    void executesOnceAfterRepeatedVisitsOfTheSameHomes() throws IOException {
+        Supplier<CallOutcome<Account>> outcome = requests.submitCall(clientFunction, VISIT, requestId);
+        for (long version = 1; version <= 5; version++) {
+            nextCatalogs.add(createCatalog(version, version % 2));
+        }
+
+        Account expectedAccount = new Account(101, 1);
+        assertEquals(Result.ok(expectedAccount), outcome.get().result());
+        assertSingleExecution(cluster, expectedAccount);
+
+        SimulatedBackup backup = new ScriptedCommand(cluster.cluster, ScriptedCommand.Interceptor.NONE).takeBackup();
+        try (TallyCluster restored = new TallyCluster(createCatalog(0, 2))) {
+            new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).restoreBackup(backup);
+            assertSingleExecution(restored, expectedAccount);
+        }
+    }
+
+    /** Half of the shards switch one second before the others. */
+    @ParameterizedTest(name = "clusterVersion={0}")
+    @ValueSource(ints = {ClusterVersions.V2, ClusterVersions.V3})
+    void storesNoFailureWhileShardsRunDifferentVersions(int clusterVersion) {
+        try (TallyCluster mixed = new TallyCluster(createCatalog(0, 0), clusterVersion)) {
+            Catalog nextCatalog = createCatalog(1, 1000);
+            mixed.cluster.getShards().stream()
+                    .limit(2)
+                    .flatMap(shard -> shard.getHosts().stream())
+                    .forEach(host -> host.deliverInput(replica -> replica.updateCatalog(nextCatalog)));
+            mixed.cluster.getEvents().schedule(1_000_000_000, () -> mixed.deployCatalog(nextCatalog));
+            Requests calls = mixed.cluster.getRequests();
+            List<Supplier<CallOutcome<Account>>> outcomes = LongStream.range(0, 64)
+                    .mapToObj(id ->
+                            calls.submitCall(clientFunction, new Visit(id), calls.createRequestId(clientFunction)))
+                    .toList();
+
+            int resultCount = 0;
+            for (Supplier<CallOutcome<Account>> outcome : outcomes) {
+                CallException error = (CallException) outcome.get().error();
+                if (error == null) {
+                    resultCount++;
+                } else {
+                    // No request is forwarded before cluster version 3.
+                    assertEquals(ClusterVersions.V2, clusterVersion, error::toString);
+                    assertFalse(error.isFinal(), error::toString);
+                }
+            }
+            assertEquals(
+                    Collections.nCopies(resultCount, 1),
+                    calls.exportTable(ACCOUNTS).stream()
+                            .map(Account::visitCount)
+                            .toList());
+        }
+    }
+
+    private void assertSingleExecution(TallyCluster target, Account expectedAccount) {
+        Requests calls = target.cluster.getRequests();
+        assertEquals(
+                Result.ok(expectedAccount),
+                calls.submitCall(clientFunction, VISIT, requestId).get().result());
+        assertEquals(
+                Result.ok(expectedAccount),
+                calls.submitCancellation(clientFunction, VISIT, requestId).get().result());
+        assertEquals(List.of(expectedAccount), calls.exportTable(ACCOUNTS));
+    }
+
     private CallOutcome<Account> callDuringDeployAndRollback() {
         Supplier<CallOutcome<Account>> outcome = requests.submitCall(clientFunction, VISIT, requestId);
-        nextCatalogsByOffset.put(0L, createCatalog(1, 1));
-        nextCatalogsByOffset.put(1L, createCatalog(2, 0));
+        nextCatalogs.add(createCatalog(1, 1));
+        nextCatalogs.add(createCatalog(2, 0));
         return outcome.get();
     }
 
     private Catalog createCatalog(long version, long offset) {
         return new Catalog(
-                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(defineFunction(offset))),
+                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(defineFunction(version, offset))),
                 version,
                 FunctionMonitor.NONE);
     }
 
     /** The table is not lendable, so the function fails in any partition but its version's home. */
-    private TransactionFunction<Visit, Account> defineFunction(long offset) {
+    private TransactionFunction<Visit, Account> defineFunction(long version, long offset) {
         return TransactionFunction.define("countVisit", Visit.class, Account.class)
                 .homeIn(TallyApplication.KIND, visit -> {
-                    Catalog nextCatalog = nextCatalogsByOffset.remove(offset);
-                    if (nextCatalog != null) {
+                    Catalog nextCatalog = nextCatalogs.peek();
+                    if (nextCatalog != null && nextCatalog.getVersion() == version + 1) {
+                        nextCatalogs.remove();
                         cluster.cluster.getEvents().schedule(0, () -> cluster.deployCatalog(nextCatalog));
                     }
                     return visit.accountId() + offset;

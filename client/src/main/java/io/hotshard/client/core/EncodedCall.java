@@ -7,6 +7,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.HomeLink;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.json.RecordAccess;
 import io.hotshard.transport.read.ReadKey;
@@ -24,9 +25,22 @@ public final class EncodedCall {
     final long partitionHash;
     final byte[] arguments;
     private final int flags;
+    private final @Nullable HomeLink homeLink;
 
     public EncodedCall(
             int functionId, Priority priority, boolean readOnly, long partitionHash, byte[] arguments, int flags) {
+        this(functionId, priority, readOnly, partitionHash, arguments, flags, null);
+    }
+
+    private EncodedCall(
+            int functionId,
+            Priority priority,
+            boolean readOnly,
+            long partitionHash,
+            byte[] arguments,
+            int flags,
+            @Nullable HomeLink homeLink) {
+        this.homeLink = homeLink;
         this.flags = flags;
         this.functionId = functionId;
         this.priority = priority;
@@ -68,14 +82,14 @@ public final class EncodedCall {
 
     /** Returns this call with further {@link CallFlags}. */
     public EncodedCall withFlags(int addedFlags) {
-        return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, flags | addedFlags);
+        return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, flags | addedFlags, homeLink);
     }
 
     /** Appends this call to a {@link CallFrame}. */
     public void writeAttempt(ByteWriter writer, int callId, @Nullable RequestId requestId) {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
-        CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments, flags);
+        CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments, flags, homeLink);
     }
 
     ReadKey createReadKey(SeenPositions positions) {
@@ -99,11 +113,18 @@ public final class EncodedCall {
                     CallFlags.NONE);
         }
         int newFlags = flags & ~(CallFlags.FOLLOWS_HOME_RECORD | CallFlags.MAY_FORWARD);
+        HomeLink newLink = null;
         if (redirect.target() == HomeRedirect.Target.RECORDED_HOME) {
             boolean isFirstRecord = (flags & CallFlags.FOLLOWS_HOME_RECORD) == 0;
             newFlags |= CallFlags.FOLLOWS_HOME_RECORD | (isFirstRecord ? CallFlags.MAY_FORWARD : CallFlags.NONE);
+            if (redirect.hasLink()) {
+                long firstHomeHash = isFirstRecord
+                        ? redirect.partitionHash()
+                        : homeLink == null ? partitionHash : homeLink.firstHomeHash();
+                newLink = new HomeLink(redirect.catalogVersion(), redirect.keySalt(), firstHomeHash);
+            }
         }
-        return new EncodedCall(functionId, priority, readOnly, redirect.partitionHash(), arguments, newFlags);
+        return new EncodedCall(functionId, priority, readOnly, redirect.partitionHash(), arguments, newFlags, newLink);
     }
 
     /** Returns the call of {@link CallFrame#LEGACY_LOOKUP_FUNCTION_ID} to partitionHash. */

@@ -13,8 +13,11 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HomeLink;
+import io.hotshard.protocol.HomeRedirect;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -35,7 +38,10 @@ public final class ClientCall extends TransactionCall {
     public long arrivalNs;
     public long startNs;
     public long requestIdHigh;
+    /** Includes the salt of homeLink, as the key of the result does. */
     public long requestIdLow;
+
+    public @Nullable HomeLink homeLink;
     /** The SipHash of the arguments as they were sent. */
     public long fingerprint;
     /** Null unless the constructor has changed the arguments. */
@@ -89,8 +95,13 @@ public final class ClientCall extends TransactionCall {
         this.transactionId = 0;
         this.homeRole = HomeRole.HOME;
         this.requestIdHigh = frame.getRequestIdHigh();
-        this.requestIdLow = frame.getRequestIdLow();
+        this.homeLink = flags == CallFlags.NONE ? null : frame.getHomeLink();
+        this.requestIdLow = frame.getRequestIdLow() ^ getKeySalt();
         this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
+    }
+
+    private long getKeySalt() {
+        return homeLink == null ? 0 : homeLink.keySalt();
     }
 
     public int getFunctionId() {
@@ -158,9 +169,10 @@ public final class ClientCall extends TransactionCall {
                 functionId,
                 partitionHash,
                 requestIdHigh,
-                requestIdLow,
+                requestIdLow ^ getKeySalt(),
                 copyArguments(),
-                flags);
+                flags,
+                homeLink);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
         return frame;
@@ -194,7 +206,7 @@ public final class ClientCall extends TransactionCall {
     }
 
     public CallTrace createTrace(long endNs) {
-        UUID requestId = new UUID(requestIdHigh, requestIdLow);
+        UUID requestId = new UUID(requestIdHigh, requestIdLow ^ getKeySalt());
         return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
     }
 
@@ -216,11 +228,32 @@ public final class ClientCall extends TransactionCall {
         if (homeRole == HomeRole.RECORD_PARTITION) {
             return !isCancellation();
         }
-        // The declared home of an array already has the request's first record.
+        // The versions of a request's records increase, so shards that switch at different times cause no cycle.
         boolean canRedirect = homeRole == HomeRole.DECLARED_ARRAY_HOME
+                || (homeLink == null
+                        ? hasFlag(CallFlags.MAY_FORWARD)
+                        : catalog.getVersion() > homeLink.catalogVersion());
+        return canRedirect && selectedHomeHash != partitionHash;
+    }
+
+    /** Requires {@link #needsHomeRecord}. The record has a salt unless the selected home cannot have an earlier one. */
+    public byte[] encodeHomeRecord(int clusterVersion) {
+        boolean isFirstVisit = !homeRole.followsHomeRecord()
                 || (hasFlag(CallFlags.MAY_FORWARD)
                         && (homeRole == HomeRole.RECORDED_HOME || selectedHomeHash != declaredHomeHash));
-        return canRedirect && selectedHomeHash != partitionHash;
+        // This node can learn of cluster version 3 after the one that stored the link.
+        boolean hasVersion = clusterVersion >= ClusterVersions.V3 || homeLink != null;
+        return new HomeRedirect(
+                        HomeRedirect.Target.RECORDED_HOME,
+                        selectedHomeHash,
+                        hasVersion ? catalog.getVersion() : HomeRedirect.NO_VERSION,
+                        isFirstVisit ? 0 : HomeRedirect.computeKeySalt(catalog.getVersion()))
+                .encodeReply(partitionHash);
+    }
+
+    @Override
+    public boolean isOutsideSelectedHome() {
+        return homeRole.followsHomeRecord() && selectedHomeHash != partitionHash;
     }
 
     /** Such a call only reads an immutable result, so it is no attempt of its request. */
@@ -228,13 +261,20 @@ public final class ClientCall extends TransactionCall {
         return functionId == CallFrame.LEGACY_LOOKUP_FUNCTION_ID;
     }
 
-    /** Returns whether the call stores a cancellation if its request has no result. That requires the request's only home. */
+    /**
+     * Returns whether the call stores a cancellation if its request has no result. That requires the request's only home.
+     * Without a home record, only application code can tell whether it has changed an array home.
+     */
     public boolean isCancellation() {
         return (flags & CallFlags.CANCEL) != 0
                 && signature != null
                 && signature.isHomeKnown()
                 && !signature.readOnly()
-                && !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.PERMISSION_DENIED);
+                && !(arguments instanceof InvalidCall invalid
+                        && (invalid.code() == ErrorCode.PERMISSION_DENIED
+                                || (invalid.isTransient()
+                                        && signature.hasArrayHome()
+                                        && !homeRole.followsHomeRecord())));
     }
 
     public boolean isValid() {

@@ -1,6 +1,5 @@
 package io.hotshard.engine.call;
 
-import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.HomeRedirect;
 
 /** What the partition at which a client's call has arrived is to its request. See {@link HomeRedirect}. */
@@ -15,8 +14,8 @@ public enum HomeRole {
      */
     DECLARED_ARRAY_HOME,
     /**
-     * A home record names this partition. If the running version computes another home, the result here is a second record,
-     * provided that the call has {@link CallFlags#MAY_FORWARD}. Otherwise the call executes here.
+     * A home record names this partition. If the running version computes another home, the result here is a further record,
+     * provided that the client can follow it and that this version is the later one. Otherwise the call executes here.
      */
     RECORDED_HOME,
     /** The same, if the home record is in a DECLARED_ARRAY_HOME. */

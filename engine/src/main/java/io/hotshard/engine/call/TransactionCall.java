@@ -57,6 +57,11 @@ public abstract sealed class TransactionCall extends ExecutorCall permits Client
         this.hintedTableId = NO_TABLE;
     }
 
+    /** Returns whether a home record has sent the call to another partition than catalog selects. */
+    public boolean isOutsideSelectedHome() {
+        return false;
+    }
+
     public final Record requireArguments() {
         return Objects.requireNonNull(arguments);
     }

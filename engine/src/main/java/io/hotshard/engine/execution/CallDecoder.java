@@ -93,11 +93,17 @@ final class CallDecoder {
         if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
-        if (catalog.isPaused(function)) {
+        if (catalog.isPaused(function) && !isCancellationWithArrayHome(call)) {
             return refuseArguments(catalog, call, frame, function, describePause(function), false);
         }
         return (lookahead != null && lookahead.tryBindArguments(call, catalog, function))
                 || bindArguments(call, catalog, function, frame);
+    }
+
+    /** Only the constructor and the selector can find the result of such a request. The function's body does not run. */
+    private static boolean isCancellationWithArrayHome(ClientCall call) {
+        FunctionSignature signature = call.signature;
+        return call.hasFlag(CallFlags.CANCEL) && signature != null && signature.hasArrayHome() && !signature.readOnly();
     }
 
     private static CallError describePause(TransactionFunction<?, ?> function) {

@@ -13,8 +13,6 @@ import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFlags;
-import io.hotshard.protocol.HomeRedirect;
-import io.hotshard.protocol.HomeRedirect.Target;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +83,7 @@ final class ClientCallRunner {
      */
     boolean tryExecuteCall(ClientCall call) {
         if (call.needsHomeRecord()) {
-            storeReply(call, new HomeRedirect(Target.RECORDED_HOME, call.selectedHomeHash).encodeReply());
+            storeReply(call, requests.encodeHomeRecord(call));
             return true;
         }
         if (call.isCancellation()) {

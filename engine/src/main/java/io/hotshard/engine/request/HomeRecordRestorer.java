@@ -1,15 +1,16 @@
 package io.hotshard.engine.request;
 
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.HomeRedirect;
-import io.hotshard.protocol.ReplyFrame;
 import java.util.OptionalLong;
 
 /**
  * Passes on the effects of a backup, and replaces its home records with one for each result that has followed any. A record
- * commits first, but on another shard, whose copy can end earlier. So the backup can lack a request's first or second record.
+ * commits first, but on another shard, whose copy can end earlier. So the backup can lack any of a request's records.
+ * It keeps the record in the declared home of an array, whose result can come from a call that has not followed it.
  */
 public final class HomeRecordRestorer implements EffectRouter {
     private final boolean keepsRecords;
@@ -32,23 +33,49 @@ public final class HomeRecordRestorer implements EffectRouter {
     public void addResult(
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
         stored.readHeader(result, offset, length);
-        if (!keepsRecords && result[stored.getReplyOffset()] == ReplyFrame.HOME_REDIRECT) {
+        if (!keepsRecords && stored.isHomeRecord()) {
+            if (stored.isFirstArrayRecord(partitionHash)) {
+                int redirectOffset = stored.getReplyOffset() + 1;
+                long homeHash = HomeRedirect.decode(
+                                new ByteReader(result, redirectOffset, offset + length - redirectOffset))
+                        .partitionHash();
+                startRecord();
+                StoredResult.writeDeclaredHomeTag(homeRecord, partitionHash);
+                finishRecord(partitionHash, requestIdHigh, requestIdLow, homeHash, 0);
+            }
             return;
         }
         target.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
-        OptionalLong recordPartitionHash = stored.findRecordPartition(requestIdHigh, requestIdLow);
+        long sentIdLow = requestIdLow ^ stored.getKeySalt();
+        OptionalLong recordPartitionHash = stored.findRecordPartition(requestIdHigh, sentIdLow);
         if (recordPartitionHash.isEmpty()) {
             return;
         }
+        OptionalLong firstHomeHash = stored.findFirstArrayHome();
+        if (firstHomeHash.isPresent()) {
+            // It must name the same partition as the backup's own record.
+            startRecord();
+            finishRecord(recordPartitionHash.getAsLong(), requestIdHigh, sentIdLow, firstHomeHash.getAsLong(), 0);
+        }
+        startRecord();
+        finishRecord(
+                firstHomeHash.orElse(recordPartitionHash.getAsLong()),
+                requestIdHigh,
+                sentIdLow,
+                partitionHash,
+                stored.getKeySalt());
+    }
+
+    private void startRecord() {
         homeRecord.clear();
         stored.copyFingerprints(homeRecord);
-        homeRecord.writeBytes(new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, partitionHash).encodeReply());
-        target.addResult(
-                recordPartitionHash.getAsLong(),
-                requestIdHigh,
-                requestIdLow,
-                homeRecord.getArray(),
-                0,
-                homeRecord.getLength());
+    }
+
+    /** The record has no version, since the restored cluster numbers its own. */
+    private void finishRecord(long partitionHash, long requestIdHigh, long requestIdLow, long homeHash, long keySalt) {
+        homeRecord.writeBytes(
+                new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, homeHash, HomeRedirect.NO_VERSION, keySalt)
+                        .encodeReply(partitionHash));
+        target.addResult(partitionHash, requestIdHigh, requestIdLow, homeRecord.getArray(), 0, homeRecord.getLength());
     }
 }

@@ -22,6 +22,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.HomeLink;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.HomeRedirect.Target;
 import io.hotshard.protocol.RateLimitedLog;
@@ -212,12 +213,28 @@ public final class RequestDeduplicator {
             long constructed = call.constructedArguments == null ? sent : call.constructedArguments.weakFingerprint();
             StoredResult.writeFingerprints(result, epoch, sent, constructed, LegacyLookups.hasLegacyId(call));
         }
-        if (call.homeRole == HomeRole.CHANGED_ARRAY_HOME) {
+        if (call.homeRole != HomeRole.HOME) {
+            writeHomeTags(result, call);
+        }
+        headerBytes = result.getLength();
+    }
+
+    public byte[] encodeHomeRecord(ClientCall call) {
+        return call.encodeHomeRecord(context.clusterVersion().getAsInt());
+    }
+
+    /** Writes what {@link HomeRecordRestorer} needs. */
+    private static void writeHomeTags(ByteWriter result, ClientCall call) {
+        if (call.homeRole == HomeRole.CHANGED_ARRAY_HOME
+                || (call.homeRole == HomeRole.DECLARED_ARRAY_HOME && call.needsHomeRecord())) {
             StoredResult.writeDeclaredHomeTag(result, call.declaredHomeHash);
         } else if (call.homeRole == HomeRole.RECORDED_HOME) {
             StoredResult.writeHomeRecordTag(result, call.getFunctionId());
         }
-        headerBytes = result.getLength();
+        HomeLink link = call.homeLink;
+        if (link != null && (link.keySalt() != 0 || link.firstHomeHash() != call.partitionHash)) {
+            StoredResult.writeForwardedTag(result, link.firstHomeHash(), link.keySalt());
+        }
     }
 
     /** Stores result, in the same batch as the call's effects, and sends its reply. */
@@ -368,7 +385,8 @@ public final class RequestDeduplicator {
         } else if (CallError.isCancellationReply(result, storedHeader.getReplyOffset())) {
             replyWithCancellationOfOtherArguments(
                     call, Arrays.copyOfRange(result, storedHeader.getReplyOffset(), length));
-        } else if (call.arguments instanceof InvalidCall invalid && invalid.isTransient()) {
+        } else if (call.arguments instanceof InvalidCall invalid
+                && (invalid.isTransient() || hasPausedConstructor(call, invalid))) {
             // Only a later attempt can compare the constructed arguments.
             failCall(call, invalid.createError());
         } else {
@@ -382,6 +400,12 @@ public final class RequestDeduplicator {
                 failCall(call, conflict);
             }
         }
+    }
+
+    private static boolean hasPausedConstructor(ClientCall call, InvalidCall invalid) {
+        return invalid.code() == ErrorCode.FUNCTION_PAUSED
+                && call.signature != null
+                && call.signature.mayChangeArguments();
     }
 
     /** A cancellation applies to the ID with any arguments, unless a legacy version has executed these in another home. */

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.legacy.LegacyFingerprints;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -14,12 +15,13 @@ import java.util.OptionalLong;
  *
  * <pre>
  * epoch:1 fingerprint:8 [CONSTRUCTED_TAG:1 fingerprint:8] [SIP_HASH_TAG:1]
- * [HOME_RECORD_TAG:1 functionId:4 | DECLARED_HOME_TAG:1 partitionHash:8] reply
+ * [HOME_RECORD_TAG:1 functionId:4 | DECLARED_HOME_TAG:1 partitionHash:8] [FORWARDED_TAG:1 firstHomeHash:8 keySalt:8] reply
  * </pre>
  *
  * The first fingerprint is of the arguments as they were sent, and the second of those that the constructor made of them.
  * They are SipHashes if the result has that tag, as it does from cluster version 3.
- * functionId is present if a home record points to the result. From cluster version 3, partitionHash replaces it if the record is in a declared home.
+ * functionId is present if a home record points to the result. From cluster version 3, partitionHash replaces it if the record is in a declared home,
+ * and that record names its own partition. The last tag is present if further records lead to the result.
  * No reply starts with a tag. Layouts 1 to 3 wrote no tags,
  * and {@link LegacyFingerprints}.
  */
@@ -28,6 +30,7 @@ final class StoredResult {
     private static final int HOME_RECORD_TAG = 0x41;
     private static final int DECLARED_HOME_TAG = 0x42;
     private static final int SIP_HASH_TAG = 0x43;
+    private static final int FORWARDED_TAG = 0x44;
     private static final int NARROW_HEADER_BYTES = 1 + Integer.BYTES;
     private static final int UNTAGGED_HEADER_BYTES = 1 + Long.BYTES;
 
@@ -39,6 +42,8 @@ final class StoredResult {
     private long constructedFingerprint;
     private OptionalInt homeRecordFunctionId = OptionalInt.empty();
     private OptionalLong declaredHomeHash = OptionalLong.empty();
+    private OptionalLong firstHomeHash = OptionalLong.empty();
+    private long keySalt;
 
     /** alwaysTags distinguishes the result from a legacy one, even if both fingerprints are equal. */
     static void writeFingerprints(
@@ -66,6 +71,12 @@ final class StoredResult {
         result.writeLong(partitionHash);
     }
 
+    static void writeForwardedTag(ByteWriter result, long firstHomeHash, long keySalt) {
+        result.writeByte(FORWARDED_TAG);
+        result.writeLong(firstHomeHash);
+        result.writeLong(keySalt);
+    }
+
     void readHeader(byte[] result, int offset, int length) {
         reader.wrap(result, offset + 1, length - 1);
         boolean isWide = ((long) result[offset + NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprints.WIDE_FLAG) != 0;
@@ -75,6 +86,8 @@ final class StoredResult {
         hasSipHashes = tryReadTag(SIP_HASH_TAG);
         homeRecordFunctionId = tryReadTag(HOME_RECORD_TAG) ? OptionalInt.of(reader.readInt()) : OptionalInt.empty();
         declaredHomeHash = tryReadTag(DECLARED_HOME_TAG) ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
+        firstHomeHash = tryReadTag(FORWARDED_TAG) ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
+        keySalt = firstHomeHash.isPresent() ? reader.readLong() : 0;
         hasTags = reader.getPosition() - offset > UNTAGGED_HEADER_BYTES;
     }
 
@@ -112,6 +125,24 @@ final class StoredResult {
                 ? declaredHomeHash
                 : OptionalLong.of(
                         HomeRedirect.hashRecordPartition(homeRecordFunctionId.getAsInt(), requestIdHigh, requestIdLow));
+    }
+
+    long getKeySalt() {
+        return keySalt;
+    }
+
+    /** Returns the partition that the record in a declared home names, if further records lead from there to this result. */
+    OptionalLong findFirstArrayHome() {
+        return declaredHomeHash.isPresent() ? firstHomeHash : OptionalLong.empty();
+    }
+
+    /** Returns whether this result of partitionHash is the record in a declared home. */
+    boolean isFirstArrayRecord(long partitionHash) {
+        return declaredHomeHash.equals(OptionalLong.of(partitionHash)) && firstHomeHash.isEmpty() && isHomeRecord();
+    }
+
+    boolean isHomeRecord() {
+        return reader.getArray()[getReplyOffset()] == ReplyFrame.HOME_REDIRECT;
     }
 
     /** Starts another result of the same request. */

@@ -147,6 +147,12 @@ public final class FunctionRunner {
                 + " has appended fields to a row of table " + table + ", whose nested records the call replaces");
     }
 
+    static CallError describeOtherHome(Catalog catalog) {
+        return createRetryableError("version=" + catalog.getVersion()
+                + " of the application selects another home partition than the request has recorded;"
+                + " if this lasts after the deploy, cancel the request and send it with a new ID");
+    }
+
     private static CallError createRetryableError(String message) {
         return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
     }

@@ -115,7 +115,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return lendableAccesses;
     }
 
-    /** Returns why a stored row could not be decoded, even if the function caught that, or null. */
+    /** Returns why this version could not decode or reach a row, even if the function caught that, or null. */
     @Nullable
     CallError getDecodingFailure() {
         return decodingFailure;
@@ -377,6 +377,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         }
         ScheduledCallHeader header = ScheduledCallHomes.createHeader(caller, function, arguments);
         if (header == null) {
+            recordForeignAccess();
             throw new IllegalArgumentException("scheduled function " + function + " has another home partition");
         }
         int offset = values.getLength();
@@ -570,6 +571,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     private void checkForeignAccess(Table<?> table, long partitionHash, long partitionId) {
         if (bulk) {
             if (!loans.isOwned(partitionHash)) {
+                recordForeignAccess();
                 throw AccessSet.createLimitError(
                         table.getPartitionKind() + ":" + partitionId + " is not on the home partition's shard");
             }
@@ -580,9 +582,17 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     private void requireHome(Table<?> table, long partitionHash, long partitionId) {
         if (partitionHash != homeHash) {
+            recordForeignAccess();
             throw new IllegalArgumentException(table.getPartitionKind() + ":" + partitionId
                     + " is not the home partition, so table " + table + " can be accessed there only by key, and only"
                     + " if it is lendable");
+        }
+    }
+
+    /** Precedes an exception about the home partition, which must not become the result of a call outside its version's home. */
+    private void recordForeignAccess() {
+        if (getCall().isOutsideSelectedHome()) {
+            decodingFailure = FunctionRunner.describeOtherHome(getCall().catalog);
         }
     }
 
