@@ -36,9 +36,8 @@ final class PauseTracker {
 
     /** state is at least as new as the last setting. Shards log no revision before {@link ClusterVersions#V3}. */
     Catalog applyPause(Catalog release, ClusterState state, int clusterVersion) {
-        if (pendingSetting != null && isCurrent(release, state)) {
-            pause = new FunctionPause(pendingSetting.version(), PausedFunctions.decodeNames(pendingSetting.value()));
-            pendingSetting = null;
+        if (pendingSetting != null) {
+            applySetting(pendingSetting, release.getVersion(), Deployment.findInState(state));
         }
         return release.withPause(
                 clusterVersion >= ClusterVersions.V3
@@ -46,9 +45,17 @@ final class PauseTracker {
                         : new FunctionPause(Math.min(pause.revision(), 0), pause.functionNames()));
     }
 
-    private static boolean isCurrent(Catalog release, ClusterState state) {
-        Deployment deployment = Deployment.findInState(state);
-        return release.getVersion()
-                >= (deployment == null ? 0 : deployment.engines().version());
+    /** While a release is staged, the shards get the revision, so that they serve and confirm it, but nothing resumes. */
+    private void applySetting(SettingRecord setting, long catalogVersion, @Nullable Deployment deployment) {
+        if (catalogVersion < (deployment == null ? 0 : deployment.engines().version())) {
+            return;
+        }
+        Set<String> names = PausedFunctions.decodeNames(setting.value());
+        if (deployment != null && catalogVersion < deployment.staged().version()) {
+            names.addAll(pause.functionNames());
+        } else {
+            pendingSetting = null;
+        }
+        pause = new FunctionPause(setting.version(), names);
     }
 }

@@ -47,6 +47,19 @@ final class PauseTrackerTest {
     }
 
     @Test
+    void keepsPauseWhileRollbackIsOnlyStaged() {
+        PauseTracker tracker = new PauseTracker(PAUSED_STATE);
+        computePause(tracker, 1, PAUSED_STATE);
+        Deployment staging = Deployment.createRunning(1, createRelease(1), null).stageRelease(createRelease(2), null);
+
+        tracker.receiveSetting(RESUME);
+
+        assertEquals(new FunctionPause(2, NAMES), computePause(tracker, 1, createState(staging, RESUME)));
+        assertEquals(new FunctionPause(2, NAMES), computePause(tracker, 1, RESUMED_STATE));
+        assertEquals(new FunctionPause(2, Set.of()), computePause(tracker, 2, RESUMED_STATE));
+    }
+
+    @Test
     void executesNothingAfterRestartUntilRollbackIsLoaded() {
         PauseTracker tracker = new PauseTracker(RESUMED_STATE);
         tracker.receiveSetting(RESUME);
@@ -105,8 +118,16 @@ final class PauseTrackerTest {
     }
 
     private static ClusterState createState(long version, SettingRecord pause) {
-        Release release = new Release(version, "id", null, Release.Origin.COMMAND, new Blob(List.of()), 0, 1);
-        byte[] deployment = Documents.encodeJson(Deployment.createRunning(version, release, null));
+        return createState(Deployment.createRunning(version, createRelease(version), null), pause);
+    }
+
+    private static Release createRelease(long version) {
+        return new Release(version, "id", null, Release.Origin.COMMAND, new Blob(List.of()), 0, 1);
+    }
+
+    private static ClusterState createState(Deployment current, SettingRecord pause) {
+        long version = current.revision();
+        byte[] deployment = Documents.encodeJson(current);
         List<SettingRecord> settings =
                 List.of(new SettingRecord(Deployment.SETTING_NAME, version, deployment, true), pause);
         return ClusterState.EMPTY.applyDelta(new StateDelta(0, version, List.of(), List.of(), settings));

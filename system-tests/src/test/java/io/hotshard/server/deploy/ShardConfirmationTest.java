@@ -6,8 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.controller.DeploymentPolicy;
+import io.hotshard.cluster.deployment.ApplicationHistory;
+import io.hotshard.cluster.deployment.Deployment;
+import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.server.TestCluster;
@@ -23,6 +28,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
@@ -103,6 +109,59 @@ final class ShardConfirmationTest {
         cluster.startAllNodes();
 
         assertFalse(pause.get().contains(absentNodeId));
+    }
+
+    /** A shard that has logged the lost revision would confirm a pause with the same one. */
+    @Test
+    void reusesNoPauseRevisionThatTheDirectoryHasLost() throws IOException {
+        startCluster(ClusterVersions.V3);
+        stopAllNodes();
+        cluster.backUpShard(DirectoryShard.SHARD_ID);
+        cluster.startAllNodes();
+        FunctionPauser pauser = new FunctionPauser(cluster.file, TestCluster.TIMEOUT);
+        pauser.pauseFunction("getCounter");
+        long loggedRevision = fetchPauseRevision();
+        stopAllNodes();
+        cluster.restoreShard(DirectoryShard.SHARD_ID);
+        cluster.startAllNodes();
+
+        pauser.pauseFunction("increment");
+
+        assertTrue(fetchPauseRevision() > loggedRevision);
+    }
+
+    @Test
+    void resumesNothingWhileReleaseIsOnlyStaged() throws IOException {
+        startCluster(ClusterVersions.V3);
+        new FunctionPauser(cluster.file, TestCluster.TIMEOUT).pauseFunction("increment");
+        Deployment deployment = Deployer.fetchDeployment(cluster.admin);
+        // No node gets the history, so none can load the release.
+        Release release = ApplicationHistory.EMPTY.createRelease(
+                deployment.getNextVersion(),
+                ApplicationCode.loadFile(extendedJarFile).describeApplication(_ -> {}),
+                Release.Origin.COMMAND,
+                _ -> {});
+        long stateVersion =
+                cluster.admin.submitCommand(DeploymentPolicy.createCommand(deployment.stageRelease(release)));
+        cluster.admin.waitForState(state -> state.getVersion() >= stateVersion, TestCluster.TIMEOUT);
+
+        assertThrows(
+                IOException.class, () -> new FunctionPauser(cluster.file, SHARD_TIMEOUT).resumeFunction("increment"));
+
+        assertEquals(Set.of("increment"), PausedFunctions.readNames(cluster.admin.getClusterState()));
+    }
+
+    private long fetchPauseRevision() throws IOException {
+        return cluster.admin
+                .getClusterState()
+                .findSetting(PausedFunctions.SETTING_NAME)
+                .version();
+    }
+
+    private void stopAllNodes() throws IOException {
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            cluster.stopNode(nodeId);
+        }
     }
 
     @Test
