@@ -13,6 +13,7 @@ import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -148,6 +149,11 @@ final class SimulatedDeploymentHost implements DeploymentHost {
             state = newState;
             writeFiles();
         }
+    }
+
+    @Override
+    public boolean isVersion3Active() {
+        return process.getRuntime().getClusterVersion() >= ClusterVersions.V3;
     }
 
     @Override

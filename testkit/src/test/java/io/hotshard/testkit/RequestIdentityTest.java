@@ -28,8 +28,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The two fingerprints of a result, and the home records of a function with a computed home. */
 final class RequestIdentityTest {
@@ -175,7 +173,6 @@ final class RequestIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a constant String home counts as computed", withExceptions = AssertionFailedError.class)
     void refusesAnotherConstantStringHome() {
         Schema first = describeKeyedFunction(_ -> "invoices");
         Schema second = describeKeyedFunction(_ -> "receipts");

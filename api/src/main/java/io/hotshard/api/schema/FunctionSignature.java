@@ -82,6 +82,13 @@ public record FunctionSignature(
         return homes.isEmpty() ? null : homes.contains(HomeRule.COMPUTED) ? HomeRule.COMPUTED : homes.get(0);
     }
 
+    static @Nullable HomeRule findEffectiveHome(List<Schema> history, String functionName) {
+        return findEffectiveHome(history.stream()
+                .flatMap(schema -> schema.functions().stream())
+                .filter(declaration -> declaration.name().equals(functionName))
+                .toList());
+    }
+
     public boolean hasComputedHome() {
         return home instanceof HomeRule.Computed;
     }
@@ -90,6 +97,9 @@ public record FunctionSignature(
     public long hashDeclaredHome(ByteReader encodedArguments) {
         if (home instanceof HomeRule.Constant constant) {
             return homeKind.hashPartition(constant.partitionId());
+        }
+        if (home instanceof HomeRule.KeyConstant constant) {
+            return homeKind.hashPartition(PartitionKind.computePartitionId(constant.key()));
         }
         List<String> path = ((HomeRule.Argument) home).path();
         ValueSchema parent = findArgumentsWith(versions, path.get(0));

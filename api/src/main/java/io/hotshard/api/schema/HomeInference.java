@@ -1,5 +1,6 @@
 package io.hotshard.api.schema;
 
+import io.hotshard.api.PartitionKind;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.RecordSchema.Component;
 import io.hotshard.api.schema.MethodCode.Instruction;
@@ -42,7 +43,10 @@ public final class HomeInference {
 
     private record ConstantValue(long number) implements Value {}
 
+    private record StringValue(String text) implements Value {}
+
     private final ClassLoader loader;
+    private boolean hasLoadedString;
 
     private HomeInference(ClassLoader loader) {
         this.loader = loader;
@@ -63,10 +67,17 @@ public final class HomeInference {
                 lambda.getImplMethodName(),
                 lambda.getImplMethodSignature());
         List<Value> stack = new ArrayList<>(List.of(new ComponentValue(List.of(), function.getArgumentType())));
-        if (!new HomeInference(selector.getClass().getClassLoader()).tryInvoke(invocation, stack, 0)) {
+        HomeInference inference = new HomeInference(selector.getClass().getClassLoader());
+        if (!inference.tryInvoke(invocation, stack, 0)) {
             return HomeRule.COMPUTED;
         }
         Value result = popValue(stack);
+        if (inference.hasLoadedString) {
+            // Release 0.4.0 infers a computed home from any selector with a String constant.
+            return result instanceof StringValue key && isValidKey(key.text())
+                    ? new HomeRule.KeyConstant(key.text())
+                    : HomeRule.COMPUTED;
+        }
         if (result instanceof ComponentValue component && !PARTITION_ID_TYPES.contains(component.type())) {
             throw new IllegalArgumentException("the home partition ID of function " + function + " has the type "
                     + component.type().getSimpleName() + ", which is not an integer, String, UUID or byte[]");
@@ -74,6 +85,16 @@ public final class HomeInference {
         return result instanceof ComponentValue component
                 ? new HomeRule.Argument(component.path())
                 : new HomeRule.Constant(((ConstantValue) result).number());
+    }
+
+    private static boolean isValidKey(String key) {
+        try {
+            PartitionKind.computePartitionId(key);
+            return true;
+        } catch (RuntimeException ignored) {
+            // Each call reports it, and a deployed jar with such a function must still load.
+            return false;
+        }
     }
 
     /** Returns null unless selector is a serializable lambda or method reference. */
@@ -104,7 +125,9 @@ public final class HomeInference {
         }
         String owner = invocation.owner();
         if (!isStatic) {
-            ComponentValue receiver = (ComponentValue) popValue(stack);
+            if (!(popValue(stack) instanceof ComponentValue receiver)) {
+                return false;
+            }
             if (isUnboxing(receiver.type(), invocation.name())) {
                 return stack.add(receiver);
             }
@@ -143,6 +166,10 @@ public final class HomeInference {
             boolean isKnown = switch (instruction.opcode()) {
                 case Opcodes.CHECKCAST, Opcodes.I2L -> true;
                 case Opcodes.LDC -> stack.add(new ConstantValue(instruction.operand()));
+                case MethodCode.STRING_CONSTANT -> {
+                    hasLoadedString = true;
+                    yield stack.add(new StringValue(instruction.name()));
+                }
                 case Opcodes.ALOAD, Opcodes.ILOAD, Opcodes.LLOAD ->
                     stack.add(Objects.requireNonNull(valuesBySlot.get(instruction.operand())));
                 case Opcodes.ASTORE, Opcodes.ISTORE, Opcodes.LSTORE -> {

@@ -25,6 +25,16 @@ public sealed interface HomeRule {
         }
     }
 
+    /** A String constant, which release 0.4.0 counts as computed. See {@link Schema#replaceKeyConstants}. */
+    record KeyConstant(String key) implements HomeRule {
+        private static final String PREFIX = "constant key ";
+
+        @Override
+        public String toString() {
+            return PREFIX + key;
+        }
+    }
+
     /** Only application code can tell the partition, so a write's first attempt commits a home record. */
     record Computed() implements HomeRule {
         @Override
@@ -36,6 +46,9 @@ public sealed interface HomeRule {
     static HomeRule parseText(String text) {
         if (text.startsWith(Argument.PREFIX)) {
             return new Argument(List.of(text.substring(Argument.PREFIX.length()).split("\\.", -1)));
+        }
+        if (text.startsWith(KeyConstant.PREFIX)) {
+            return new KeyConstant(text.substring(KeyConstant.PREFIX.length()));
         }
         if (text.startsWith(Constant.PREFIX)) {
             return new Constant(Long.parseLong(text.substring(Constant.PREFIX.length())));

@@ -18,6 +18,9 @@ final class MethodCode extends MethodVisitor {
     /** The opcode that stands for the target of a branch. */
     static final int BRANCH_TARGET = -1;
 
+    /** The opcode of a String constant, whose value is the instruction's name. */
+    static final int STRING_CONSTANT = -2;
+
     /** operand is a variable's slot, or the value of an int or long constant, whose opcode is always LDC. */
     record Instruction(int opcode, long operand, String owner, String name, String descriptor) {}
 
@@ -84,6 +87,8 @@ final class MethodCode extends MethodVisitor {
     public void visitLdcInsn(Object value) {
         if (value instanceof Integer || value instanceof Long) {
             addInstruction(Opcodes.LDC, ((Number) value).longValue());
+        } else if (value instanceof String text) {
+            instructions.add(new Instruction(STRING_CONSTANT, 0, "", text, ""));
         } else {
             // No reader distinguishes the constants of other types.
             addInstruction(Opcodes.ACONST_NULL, 0);

@@ -55,6 +55,26 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
         public FunctionSchema removeHome() {
             return new FunctionSchema(name, homeKind, readOnly, internal, arguments, value, rejections, null, false);
         }
+
+        private FunctionSchema replaceKeyConstant(List<Schema> history, boolean allowsNewConstant) {
+            if (home == null || !(HomeRule.parseText(home) instanceof HomeRule.KeyConstant)) {
+                return this;
+            }
+            HomeRule earlierHome = FunctionSignature.findEffectiveHome(history, name);
+            boolean isComputed = earlierHome == null ? !allowsNewConstant : earlierHome.equals(HomeRule.COMPUTED);
+            return isComputed
+                    ? new FunctionSchema(
+                            name,
+                            homeKind,
+                            readOnly,
+                            internal,
+                            arguments,
+                            value,
+                            rejections,
+                            HomeRule.COMPUTED.toString(),
+                            revised)
+                    : this;
+        }
     }
 
     /** type is a text such as "optional list of record". fields and constants belong to the innermost type. */
@@ -120,6 +140,18 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
     public Schema removeHomes() {
         return new Schema(
                 tables, functions.stream().map(FunctionSchema::removeHome).toList());
+    }
+
+    /**
+     * Returns this schema as a cluster with history stores it. A {@link HomeRule.KeyConstant} becomes computed if that function
+     * can have home records, or if it is new and allowsNewConstants is false, as before cluster version 3.
+     */
+    public Schema replaceKeyConstants(List<Schema> history, boolean allowsNewConstants) {
+        return new Schema(
+                tables,
+                functions.stream()
+                        .map(function -> function.replaceKeyConstant(history, allowsNewConstants))
+                        .toList());
     }
 
     /** Returns the components of a row that are not part of its key. */

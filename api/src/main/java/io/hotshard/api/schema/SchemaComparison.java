@@ -51,11 +51,7 @@ public final class SchemaComparison {
 
     /** Stored results and home records are found by the rule under which they were stored, so it never changes. */
     private static Optional<String> findHomeChange(List<Schema> history, FunctionSchema function) {
-        List<FunctionSchema> declarations = history.stream()
-                .flatMap(schema -> schema.functions().stream())
-                .filter(declaration -> declaration.name().equals(function.name()))
-                .toList();
-        HomeRule home = FunctionSignature.findEffectiveHome(declarations);
+        HomeRule home = FunctionSignature.findEffectiveHome(history, function.name());
         String newHome = function.home();
         if (home == null
                 || newHome == null

@@ -240,7 +240,8 @@ final class HomeInferenceTest {
                 "argument fanId", Keys::fanId,
                 "argument email", arguments -> arguments.email(),
                 "argument token", Keys::token,
-                "argument number", Keys::number);
+                "argument number", Keys::number,
+                "constant key invoices", arguments -> "invoices");
 
         selectorsByHome.forEach(
                 (expectedHome, selector) -> assertDeclared(expectedHome, defineKeyFunction(selector), keys));
@@ -248,7 +249,11 @@ final class HomeInferenceTest {
                 Keys::optionalId,
                 Keys::strippedName,
                 arguments -> arguments.email().strip(),
-                arguments -> "constant")) {
+                arguments -> "constant".strip(),
+                arguments -> {
+                    String unused = "constant";
+                    return arguments.email();
+                })) {
             assertEquals(HomeRule.COMPUTED, HomeInference.inferHome(defineKeyFunction(selector)));
         }
         assertThrows(

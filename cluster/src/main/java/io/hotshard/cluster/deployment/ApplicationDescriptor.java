@@ -1,6 +1,7 @@
 package io.hotshard.cluster.deployment;
 
 import io.hotshard.api.schema.Schema;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,11 @@ public record ApplicationDescriptor(String id, @Nullable Blob jar, Schema schema
     public static ApplicationDescriptor describeApplication(@Nullable Blob jar, Schema schema) {
         return new ApplicationDescriptor(
                 jar == null ? Blob.computeDigest(Documents.encodeJson(schema)) : identifyJar(jar), jar, schema);
+    }
+
+    /** See {@link Schema#replaceKeyConstants}. */
+    public ApplicationDescriptor replaceKeyConstants(List<Schema> history, boolean allowsNewConstants) {
+        return new ApplicationDescriptor(id, jar, schema.replaceKeyConstants(history, allowsNewConstants));
     }
 
     public static String identifyJar(Blob jar) {

@@ -33,6 +33,15 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
                 .collect(Collectors.joining());
     }
 
+    /** Returns application with the schema that follows this history. Shards can have one that the directory has lost. */
+    public ApplicationDescriptor adaptApplication(
+            ApplicationDescriptor application, SchemaLineage shardLineage, boolean isVersion3Active) {
+        ApplicationDescriptor computed = application.replaceKeyConstants(schemas, false);
+        return isInLineage(computed.schema(), shardLineage)
+                ? computed
+                : application.replaceKeyConstants(schemas, isVersion3Active);
+    }
+
     /** Returns a release of application that follows this history, and passes its new history to writer. */
     public Release createRelease(long version, ApplicationDescriptor application, Origin origin, Blob.PartWriter writer)
             throws IOException {
@@ -124,15 +133,20 @@ public record ApplicationHistory(List<Schema> schemas, List<String> configuredId
             throws IOException {
         ApplicationHistory merged = activatedHistories.stream().reduce(EMPTY, ApplicationHistory::mergeSchemas);
         if (activatedHistories.size() < nodeCount
-                && !merged.createRelease(running.version(), candidate, running.origin(), _ -> {})
-                        .history()
-                        .equals(running.history())) {
+                && !merged.yieldsHistoryOf(running, candidate.replaceKeyConstants(merged.schemas, false))
+                && !merged.yieldsHistoryOf(running, candidate.replaceKeyConstants(merged.schemas, true))) {
             throw new IOException(
                     "only " + activatedHistories.size() + " of " + nodeCount
                             + " nodes answered, and none has the schemas of version " + running.version()
                             + "; deploy that version's jar, or start the other nodes, with empty data directories if necessary");
         }
         return merged;
+    }
+
+    private boolean yieldsHistoryOf(Release running, ApplicationDescriptor candidate) throws IOException {
+        return createRelease(running.version(), candidate, running.origin(), _ -> {})
+                .history()
+                .equals(running.history());
     }
 
     private static <T> List<T> appendAbsent(List<T> elements, List<T> newElements) {

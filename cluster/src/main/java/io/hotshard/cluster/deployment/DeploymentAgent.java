@@ -180,10 +180,11 @@ public final class DeploymentAgent {
     private void proposeConfiguredApplication(Deployment current) throws IOException, IncompatibleApplicationException {
         Release running = current.engines();
         ApplicationHistory history = current.readHistory(host::readPart);
+        ApplicationDescriptor candidate = configured.replaceKeyConstants(history.schemas(), host.isVersion3Active());
         // A release decides what its bundled application no longer has.
         boolean allowRemovals = configured.jar() == null && running.jar() == null;
         String problems = history.describeProblems(
-                history.schemas().get(running.schemaIndex()), configured.schema(), allowRemovals);
+                history.schemas().get(running.schemaIndex()), candidate.schema(), allowRemovals);
         if (!problems.isEmpty()) {
             changeState(State.REFUSED);
             throw new IncompatibleApplicationException(configured, problems);
@@ -199,7 +200,7 @@ public final class DeploymentAgent {
                 Blob.writeContent(configured.jar().readContent(host::readPart), host::uploadPart);
             }
             host.submitDeployment(current.stageRelease(history.createRelease(
-                    current.getNextVersion(), configured, current.staged().origin(), host::uploadPart)));
+                    current.getNextVersion(), candidate, current.staged().origin(), host::uploadPart)));
         } catch (IOException e) {
             LOGGER.warn("Cannot upload the configured application, and will retry: {}", e.toString());
         }

@@ -32,6 +32,9 @@ public interface DeploymentHost {
 
     boolean isDirectoryVoter();
 
+    /** Returns false until the node knows that cluster version 3 is active. */
+    boolean isVersion3Active();
+
     /** Asks the controller to replace the preceding revision with deployment. Does not wait, and can fail silently. */
     void submitDeployment(Deployment deployment);
 

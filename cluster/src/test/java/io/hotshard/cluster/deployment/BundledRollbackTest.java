@@ -81,6 +81,11 @@ final class BundledRollbackTest implements DeploymentHost {
     public void storeState(DurableState state) {}
 
     @Override
+    public boolean isVersion3Active() {
+        return true;
+    }
+
+    @Override
     public boolean isDirectoryVoter() {
         return false;
     }

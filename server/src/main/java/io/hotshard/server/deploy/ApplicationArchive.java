@@ -193,7 +193,9 @@ public final class ApplicationArchive {
     }
 
     private ApplicationDescriptor loadJar(Blob jar) throws IOException {
-        return ApplicationCode.loadJar(jar.readContent(this::readPart)).describeApplication(_ -> {});
+        return ApplicationCode.loadJar(jar.readContent(this::readPart))
+                .describeApplication(_ -> {})
+                .replaceKeyConstants(contents.schemas(), false);
     }
 
     private byte[] readPart(String digest) throws IOException {

@@ -21,6 +21,8 @@ import io.hotshard.cluster.deployment.DeploymentHost;
 import io.hotshard.cluster.deployment.IncompatibleApplicationException;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.FinalizedVersion;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.legacy.LegacyVersion;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
@@ -73,6 +75,7 @@ public final class ApplicationHost implements AutoCloseable {
 
     private final ScheduledExecutorService maintainer = createExecutor("application-maintainer");
     private final int nodeId;
+    private final int initialVersion;
     private final ClusterFile initialCluster;
     private final LoadedApplication configuredApplication;
     private final byte @Nullable [] configuredJar;
@@ -109,6 +112,7 @@ public final class ApplicationHost implements AutoCloseable {
             ApplicationCode configured, Path directory, ClusterFile cluster, NodeConfig config, boolean isFirstStart)
             throws IOException {
         nodeId = config.nodeId();
+        initialVersion = Objects.requireNonNullElse(config.cluster().initialVersion(), ClusterVersions.V1);
         initialCluster = cluster;
         ApplicationDescriptor initial = InitialApplication.findDescriptor(config);
         files = ApplicationFiles.openDirectory(directory);
@@ -456,6 +460,14 @@ public final class ApplicationHost implements AutoCloseable {
             String stagedId = Objects.requireNonNull(next.deployment()).staged().applicationId();
             return hasBegunDeploy
                     || (previousId != null && configuredJar != null && stagedId.equals(next.configuredId()));
+        }
+
+        @Override
+        public boolean isVersion3Active() {
+            Node current = node;
+            return initialVersion >= ClusterVersions.V3
+                    || (current != null
+                            && FinalizedVersion.readVersion(current.getClusterState()) >= ClusterVersions.V3);
         }
 
         @Override

@@ -147,7 +147,7 @@ public final class Deployer {
     private Plan checkCandidate(
             ClusterApplication application,
             byte @Nullable [] jar,
-            ApplicationDescriptor candidate,
+            ApplicationDescriptor loaded,
             boolean allowRemovals,
             boolean isRollback)
             throws IOException {
@@ -160,14 +160,20 @@ public final class Deployer {
             history = running.readHistory(nodes::fetchPart);
             active = history.schemas().get(running.schemaIndex());
         } catch (IOException _) {
-            history = nodes.rebuildHistory(running, candidate);
+            history = nodes.rebuildHistory(running, loaded);
             active = history.schemas().isEmpty()
-                    ? candidate.schema()
+                    ? loaded.schema()
                     : history.schemas().getLast();
         }
+        // Only a new function with a constant String home depends on the cluster version.
+        boolean isVersion3Active = !loaded.equals(loaded.replaceKeyConstants(List.of(), false))
+                && admin.surveyCluster().reportsByNodeId().values().stream()
+                        .anyMatch(ShardConfirmation::isVersion3Active);
+        ApplicationDescriptor candidate = history.adaptApplication(loaded, shardLineage, isVersion3Active);
         requireNoProblems(history.describeProblems(active, candidate.schema(), allowRemovals), running);
         if (!history.includesSchemasOf(shardLineage)) {
             history = history.addLostSchemas(shardLineage, nodes.fetchActivatedHistories(), candidate.schema());
+            candidate = history.adaptApplication(loaded, shardLineage, isVersion3Active);
             String problems = history.describeProblems(active, candidate.schema(), allowRemovals);
             if (!problems.isEmpty()) {
                 throw new ConfigurationException(

@@ -53,7 +53,7 @@ final class ShardConfirmation {
                 node -> !isVersion3Active(node) && SettingUpdater.hasStoredState(node, stateVersion));
     }
 
-    private static boolean isVersion3Active(NodeStatus node) {
+    static boolean isVersion3Active(NodeStatus node) {
         return node.clusterVersions() != null && node.clusterVersions().active() >= ClusterVersions.V3;
     }
 

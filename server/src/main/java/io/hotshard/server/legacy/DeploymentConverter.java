@@ -216,7 +216,7 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
                     ? LoadedApplication.loadFile(null)
                     : LoadedApplication.loadJar(jar.readContent(parts), 0);
             return ApplicationDescriptor.describeApplication(
-                    jar, loaded.catalog().getSchema());
+                    jar, loaded.catalog().getSchema().replaceKeyConstants(List.of(), false));
         } catch (ConfigurationException _) {
             return ApplicationDescriptor.describeApplication(jar, storedSchema);
         }
