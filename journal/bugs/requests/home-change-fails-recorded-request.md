@@ -16,8 +16,8 @@ A recorded home no longer answers `REQUEST_EXPIRED` alone, since its expired res
 A backup can have the first record and the result, but not the second record. So `HomeRecordRestorer` now drops all of a backup's records, and derives one from each result.
 A record without a result protects no execution.
 
-## Still open
-These still execute in the recorded home, and fail if they need a row of the new one that is not lendable:
+## What remained
+[A later fix](shards-switch-homes-at-different-times.md) covers all but the scheduled call. These still executed in the recorded home, and failed if they needed a row of the new one that is not lendable:
 - A request whose home changes again before it has executed. A third record would need a result key that depends on the hop, which 0.4.0's Java client cannot send.
 - A request whose `byte[]` home changes back to the declared partition, which holds its first record. The reason is the same.
 - A call of 0.4.0's Java client, which does not set the flag, and a scheduled call.
@@ -26,4 +26,4 @@ These still execute in the recorded home, and fail if they need a row of the new
 One more commit for such a request. After a restore, an ID that had only a record no longer conflicts with other arguments.
 
 ## Tests
-`HomeForwardingTest`, whose `executesAfterTwoChangesOfItsHome` is expected to fail, and `HomeRecordRestorerTest.omitsHomeRecordOfBackup`.
+`HomeForwardingTest` and `HomeRecordRestorerTest.omitsHomeRecordOfBackup`.

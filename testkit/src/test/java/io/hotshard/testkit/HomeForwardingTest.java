@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.Empty;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionId;
@@ -12,8 +13,10 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.client.core.CallException;
 import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.HomeRedirect;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Deploys that change a computed home between a request's home record and its execution. */
 final class HomeForwardingTest {
@@ -127,6 +132,42 @@ final class HomeForwardingTest {
                             .map(Account::visitCount)
                             .toList());
         }
+    }
+
+    /** It reads only the target and the first hash, and would execute again in the home under the unsalted ID. */
+    @Test
+    void keepsClientOfEarlierReleaseInThePartitionOfASaltedRecord() {
+        HomeRedirect redirect =
+                new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, 7, 2, HomeRedirect.computeKeySalt(2));
+        byte[] reply = redirect.encodeReply(5);
+
+        assertEquals(redirect, HomeRedirect.decode(new ByteReader(reply, 1, reply.length - 1)));
+        assertEquals(
+                new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, 5),
+                HomeRedirect.decode(new ByteReader(reply, 1, 1 + Long.BYTES)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a scheduled call stays in its earlier home", withExceptions = AssertionFailedError.class)
+    void executesScheduledCallInTheHomeOfTheRunningVersion() {
+        TransactionFunction<Visit, Account> countVisit = defineFunction(0, 0);
+        TransactionFunction<Visit, Empty> scheduleVisit = TransactionFunction.define(
+                        "scheduleVisit", Visit.class, Empty.class)
+                .homeIn(TallyApplication.KIND, Visit::accountId)
+                .writes((context, visit) -> {
+                    context.schedule(context.getTimeMs() + 1000, countVisit, visit);
+                    return Result.ok();
+                });
+        cluster.deployCatalog(new Catalog(
+                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(countVisit, scheduleVisit)),
+                1,
+                FunctionMonitor.NONE));
+        requests.executeRequest(scheduleVisit, VISIT);
+
+        cluster.deployCatalog(createCatalog(2, 1));
+        cluster.cluster.runFor(10_000);
+
+        assertEquals(List.of(new Account(101, 1)), requests.exportTable(ACCOUNTS));
     }
 
     private void assertSingleExecution(TallyCluster target, Account expectedAccount) {

@@ -7,7 +7,6 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.engine.batch.CatalogFloor;
 import io.hotshard.server.admin.AdminClient;
-import io.hotshard.server.admin.ClusterSurvey;
 import io.hotshard.server.admin.SettingUpdater;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
@@ -32,20 +31,7 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
     /** Like {@link #pauseFunction}, but also accepts the functions that a deploy has removed. */
     public List<Integer> pauseFunctions(Set<String> addedNames) throws IOException {
         AdminClient admin = new AdminClient(cluster);
-        ClusterSurvey survey = admin.surveyCluster();
-        long stateVersion = confirmPause(admin, survey, addedNames);
-        if (survey.status().shards().stream()
-                .anyMatch(shard -> !shard.replicas().isEmpty()
-                        && survey.surveyReplicas(shard).leader() == null)) {
-            // A shard that the survey has missed can have confirmed with a revision that the directory has lost.
-            stateVersion = confirmPause(admin, admin.surveyCluster(), addedNames);
-        }
-        return new SettingUpdater(admin).listPendingNodeIds(stateVersion);
-    }
-
-    /** Returns the version of a state that has the pause. */
-    private long confirmPause(AdminClient admin, ClusterSurvey survey, Set<String> addedNames) throws IOException {
-        long stateVersion = updateNames(admin, survey, names -> names.addAll(addedNames));
+        long stateVersion = updateNames(admin, names -> names.addAll(addedNames));
         List<Integer> shardIds = ShardConfirmation.createForPause(admin, fetchRevision(admin), stateVersion)
                 .waitForShards(shardTimeout);
         if (!shardIds.isEmpty()) {
@@ -55,7 +41,7 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
                             + ". The other shards refuse it, and these do when their nodes reach the directory;"
                             + " see 'hotshard status'");
         }
-        return stateVersion;
+        return new SettingUpdater(admin).listPendingNodeIds(stateVersion);
     }
 
     /** A paused function can be resumed also after a deploy has removed it. */
@@ -65,8 +51,7 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
             requireFunction(name);
         }
         waitForStagedRelease(admin);
-        return new SettingUpdater(admin)
-                .listPendingNodeIds(updateNames(admin, admin.surveyCluster(), names -> names.remove(name)));
+        return new SettingUpdater(admin).listPendingNodeIds(updateNames(admin, names -> names.remove(name)));
     }
 
     /** A node that restarts while a release is staged cannot tell which functions must stay paused until that release runs. */
@@ -93,12 +78,11 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
     }
 
     /**
-     * Returns the version of a state that has the change. A shard serves only with the revision that it has logged, and one that the
-     * directory has lost can have other names. So the update repeats until its revision exceeds all in survey.
+     * Returns the version of a state that has the change. A shard serves only with the revision that it has logged, so the update
+     * repeats up to any that the directory has lost.
      */
-    private static long updateNames(AdminClient admin, ClusterSurvey survey, Consumer<Set<String>> change)
-            throws IOException {
-        long loggedRevision = survey.reportsByNodeId().values().stream()
+    private static long updateNames(AdminClient admin, Consumer<Set<String>> change) throws IOException {
+        long loggedRevision = admin.surveyCluster().reportsByNodeId().values().stream()
                 .flatMap(report -> report.shards().stream())
                 .map(shard -> shard.engine().catalogFloor())
                 .filter(Objects::nonNull)
@@ -110,9 +94,9 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
             stateVersion = new SettingUpdater(admin).applySetting(PausedFunctions.SETTING_NAME, state -> {
                 Set<String> names = PausedFunctions.readNames(state);
                 change.accept(names);
-                return PausedFunctions.encodeNames(names, state, loggedRevision + 1);
+                return PausedFunctions.encodeNames(names, state, loggedRevision);
             });
-        } while (fetchRevision(admin) <= loggedRevision);
+        } while (fetchRevision(admin) < loggedRevision);
         return stateVersion;
     }
 

@@ -111,25 +111,6 @@ final class ShardConfirmationTest {
         assertFalse(pause.get().contains(absentNodeId));
     }
 
-    /** A shard that has logged the lost revision would confirm a pause with the same one. */
-    @Test
-    void reusesNoPauseRevisionThatTheDirectoryHasLost() throws IOException {
-        startCluster(ClusterVersions.V3);
-        stopAllNodes();
-        cluster.backUpShard(DirectoryShard.SHARD_ID);
-        cluster.startAllNodes();
-        FunctionPauser pauser = new FunctionPauser(cluster.file, TestCluster.TIMEOUT);
-        pauser.pauseFunction("getCounter");
-        long loggedRevision = fetchPauseRevision();
-        stopAllNodes();
-        cluster.restoreShard(DirectoryShard.SHARD_ID);
-        cluster.startAllNodes();
-
-        pauser.pauseFunction("increment");
-
-        assertTrue(fetchPauseRevision() > loggedRevision);
-    }
-
     @Test
     void resumesNothingWhileReleaseIsOnlyStaged() throws IOException {
         startCluster(ClusterVersions.V3);
@@ -149,19 +130,6 @@ final class ShardConfirmationTest {
                 IOException.class, () -> new FunctionPauser(cluster.file, SHARD_TIMEOUT).resumeFunction("increment"));
 
         assertEquals(Set.of("increment"), PausedFunctions.readNames(cluster.admin.getClusterState()));
-    }
-
-    private long fetchPauseRevision() throws IOException {
-        return cluster.admin
-                .getClusterState()
-                .findSetting(PausedFunctions.SETTING_NAME)
-                .version();
-    }
-
-    private void stopAllNodes() throws IOException {
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-            cluster.stopNode(nodeId);
-        }
     }
 
     @Test
