@@ -255,7 +255,12 @@ final class ChangedArgumentsTest {
                 new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).restoreBackup(backup);
                 backup = new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).takeBackup();
                 Requests calls = restored.cluster.getRequests();
-                calls.submitCall(HIT, createAddress(7), requestId).get();
+                CallOutcome<Count> retry =
+                        calls.submitCall(HIT, createAddress(7), requestId).get();
+                if (retry.error() != null) {
+                    // The result can have only the fingerprint of bytes that this version does not produce.
+                    assertError(ErrorCode.REQUEST_ID_CONFLICT, retry);
+                }
                 assertEquals(
                         List.of(1L),
                         calls.exportTable(SUBNETS).stream()
