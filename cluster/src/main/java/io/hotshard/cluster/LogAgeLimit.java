@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class LogAgeLimit {
     private static final int READ_BYTES = 4096;
 
+    /** A new replica first catches up, for at most this long and a hundredth of the interval. */
+    private static final long MAX_SEARCH_DELAY_MS = 60_000;
+
     private final SegmentedLog log;
+    private final boolean isNewLog;
     private @Nullable Long intervalStartNs;
 
     /** The last entry of the files that it has ended last. */
@@ -33,6 +37,7 @@ final class LogAgeLimit {
 
     LogAgeLimit(SegmentedLog log) {
         this.log = log;
+        this.isNewLog = log.getLastIndex() == 0;
     }
 
     /** A wrong timeMs can only shorten the first interval. */
@@ -40,11 +45,12 @@ final class LogAgeLimit {
         if (intervalStartNs == null) {
             intervalStartNs = nowNs;
         }
-        if (isFirstInterval && firstBatchTimeMs == null) {
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - intervalStartNs);
+        long searchDelayMs = isNewLog ? Math.min(MAX_SEARCH_DELAY_MS, intervalMs / 100) : 0;
+        if (isFirstInterval && firstBatchTimeMs == null && elapsedMs >= searchDelayMs) {
             searchFirstBatch();
         }
-        if (nowNs - intervalStartNs >= TimeUnit.MILLISECONDS.toNanos(intervalMs)
-                || (isFirstInterval && isFirstBatchOlderThan(intervalMs, timeMs))) {
+        if (elapsedMs >= intervalMs || (isFirstInterval && isFirstBatchOlderThan(intervalMs, timeMs))) {
             isFirstInterval = false;
             intervalStartNs = nowNs;
             requiredIndex = log.getLastIndex();

@@ -26,7 +26,7 @@ final class RangeImages {
     private static final int MAX_LISTED_COUNT = 2 * MAX_IMAGE_COUNT;
 
     private static final long MAX_TOTAL_BYTES = 1L << 30;
-    private static final long AGE_CHECK_INTERVAL_NS = 1_000_000_000;
+    private static final long MIN_AGE_CHECK_INTERVAL_MS = 1_000;
 
     private final MoveContext context;
     private final List<Image> images = new ArrayList<>();
@@ -68,30 +68,31 @@ final class RangeImages {
         if (nowNs < nextAgeCheckNs) {
             return;
         }
-        List<Image> previousImages = List.copyOf(images);
+        ShardMetadata metadata = context.metadata();
+        long floorTimeMs =
+                metadata.getExpiryFloorMs() + metadata.getRetentions().retentionMs();
+        long maxAgeMs = context.limits().getMaxImageAgeMs();
+        Map<Long, Long> previousChecksNs = Map.copyOf(firstCheckNsByMoveId);
+        firstCheckNsByMoveId.clear();
+        nextAgeCheckNs = Long.MAX_VALUE;
         for (int index = 0; index < images.size(); index++) {
-            if (isUsable(images.get(index))
-                    && getAgeMs(images.get(index), nowNs) >= context.limits().getMaxImageAgeMs()) {
+            Image image = images.get(index);
+            if (!isUsable(image)) {
+                continue;
+            }
+            long firstCheckNs = previousChecksNs.getOrDefault(image.moveId(), nowNs);
+            long checkedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - firstCheckNs);
+            long ageMs = Math.max(checkedMs, metadata.getTimeMs() - image.timestampMs());
+            // An image can become the only copy, so clocks that jump ahead age it no faster than they expire results.
+            if (Math.min(ageMs, Math.max(checkedMs, floorTimeMs - image.timestampMs())) >= maxAgeMs) {
                 abandonImage(index);
+                logImages();
+            } else {
+                firstCheckNsByMoveId.put(image.moveId(), firstCheckNs);
+                long delayMs = Math.max(MIN_AGE_CHECK_INTERVAL_MS, maxAgeMs - ageMs);
+                nextAgeCheckNs = Math.min(nextAgeCheckNs, nowNs + TimeUnit.MILLISECONDS.toNanos(delayMs));
             }
         }
-        if (!images.equals(previousImages)) {
-            logImages();
-        }
-        List<Long> moveIds =
-                images.stream().filter(this::isUsable).map(Image::moveId).toList();
-        firstCheckNsByMoveId.keySet().retainAll(moveIds);
-        nextAgeCheckNs = moveIds.isEmpty() ? Long.MAX_VALUE : nowNs + AGE_CHECK_INTERVAL_NS;
-    }
-
-    /** An image can become the only copy, so clocks that jump ahead age it no faster than they expire results. */
-    private long getAgeMs(Image image, long nowNs) {
-        ShardMetadata metadata = context.metadata();
-        long timeMs = Math.min(
-                metadata.getTimeMs(),
-                metadata.getExpiryFloorMs() + metadata.getRetentions().retentionMs());
-        long checkedNs = nowNs - firstCheckNsByMoveId.computeIfAbsent(image.moveId(), _ -> nowNs);
-        return Math.max(timeMs - image.timestampMs(), TimeUnit.NANOSECONDS.toMillis(checkedNs));
     }
 
     private void abandonImage(int index) {
