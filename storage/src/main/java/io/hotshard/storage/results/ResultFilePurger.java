@@ -1,6 +1,5 @@
 package io.hotshard.storage.results;
 
-import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.UnreadableFileException;
 import io.hotshard.storage.files.DamagedFileException;
@@ -23,12 +22,10 @@ final class ResultFilePurger {
 
     private static final int MAX_FILES_PER_STEP = 64;
 
-    private final Disk disk;
     private final FileAllocator allocator;
     private int runningTaskCount;
 
-    ResultFilePurger(Disk disk, FileAllocator allocator) {
-        this.disk = disk;
+    ResultFilePurger(FileAllocator allocator) {
         this.allocator = allocator;
     }
 

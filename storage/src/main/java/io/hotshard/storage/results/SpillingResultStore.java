@@ -86,7 +86,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 evictedResults,
                 () -> sealedGenerations.stream().map(SealedGeneration::file),
                 this::releaseExcessMemory);
-        this.purger = new ResultFilePurger(disk, fileAllocator);
+        this.purger = new ResultFilePurger(fileAllocator);
         this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::releaseExcessMemory);
     }
 
