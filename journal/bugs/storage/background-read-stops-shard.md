@@ -11,6 +11,6 @@ by then as a follower if any other can lead.
 
 **Cost.** A move, a backup or a consumer waits for the fault to end, for up to a minute.
 
-**Limit.** A wrong checksum in these reads still restarts the replica, and so does a failed read while an incremental checkpoint is planned.
+**Limit.** A wrong checksum in these reads still restarts the replica, and so does a failed read of the log for a backup or for an incremental checkpoint.
 
 **Tests.** `EvictedResultsTest.repeatsFilteringAndMergeAfterReadError`, `LeaderReadFaultTest.restartsNoLeaderWhoseMoveCannotReadResults` and `ChangeFeedScenarioTest.restartsNoReplicaAfterABriefReadFault`.
