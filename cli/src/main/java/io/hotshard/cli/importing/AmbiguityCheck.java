@@ -57,7 +57,7 @@ final class AmbiguityCheck {
 
     private boolean isWholeRow(String line) {
         List<@Nullable String> cells = Arrays.asList(line.split(Pattern.quote(String.valueOf(delimiter)), -1));
-        return cells.size() == columnCount || isValidPostgresqlText(cells);
+        return columns.fitsHeader(cells) || isValidPostgresqlText(cells);
     }
 
     private void checkEscapes(Row row) {

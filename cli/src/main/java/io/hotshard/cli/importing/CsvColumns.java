@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,12 @@ final class CsvColumns {
     @Nullable
     ValueSchema findField(int columnIndex) {
         return columnIndex < columns.size() ? columns.get(columnIndex).field() : null;
+    }
+
+    /** Returns whether cells have every named column, and no value beyond the header, as {@link #formatJson} requires. */
+    boolean fitsHeader(List<@Nullable String> cells) {
+        return IntStream.range(cells.size(), columns.size()).allMatch(index -> findField(index) == null)
+                && cells.stream().skip(columns.size()).allMatch(cell -> cell == null || cell.isBlank());
     }
 
     byte[] formatJson(Row row) {

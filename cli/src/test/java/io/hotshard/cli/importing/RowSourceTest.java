@@ -108,6 +108,15 @@ final class RowSourceTest {
     }
 
     @Test
+    void refusesAmbiguousQuotesDespiteTrailingDelimiters() {
+        for (String text : List.of(
+                "fanId\tcode\tname\tnote\n2\ta\t\"The Dome\"\tc\t\n",
+                "fanId\tcode\tname\tnote\t\n2\ta\t\"The Dome\"\tc\n")) {
+            assertError("line 2, column 3: a leading quote", () -> readRows(openText(text, null)));
+        }
+    }
+
+    @Test
     void refusesRowsWhoseValuesDependOnAnUndeclaredFormat() {
         String header = "fanId\tcode\tname\tnote\n1\ta\tb\tc\n";
         Map.of(
