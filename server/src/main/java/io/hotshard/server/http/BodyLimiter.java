@@ -29,6 +29,8 @@ final class BodyLimiter extends ChannelDuplexHandler {
     static final int MAX_LARGE_BODY_COUNT = MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT;
     /** The other permits remain for calls. */
     static final int MAX_LARGE_OPERATOR_BODY_COUNT = MAX_LARGE_BODY_COUNT * 3 / 4;
+    /** Further permits that no call can take. The budget's slack covers them. */
+    static final int RESERVED_OPERATOR_BODY_COUNT = 4;
 
     private final HttpRouter router;
     private @Nullable String authorization;
@@ -38,6 +40,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
     private int unansweredRequestCount;
     private boolean holdsPermit;
     private boolean holdsOperatorPermit;
+    private boolean holdsReservedPermit;
 
     BodyLimiter(HttpRouter router) {
         this.router = router;
@@ -84,7 +87,14 @@ final class BodyLimiter extends ChannelDuplexHandler {
             if (bodyBytes <= MAX_SMALL_BODY_BYTES) {
                 return;
             }
-            if (!holdsOperatorPermit && !RequestClass.isCallUri(uri)) {
+            boolean isCall = RequestClass.isCallUri(uri);
+            if (!isCall && !holdsPermit && !holdsReservedPermit) {
+                holdsReservedPermit = router.getReservedBodyPermits().tryAcquire();
+            }
+            if (holdsReservedPermit) {
+                return;
+            }
+            if (!holdsOperatorPermit && !isCall) {
                 acquirePermit(router.getOperatorBodyPermits(), MAX_LARGE_OPERATOR_BODY_COUNT);
                 holdsOperatorPermit = true;
             }
@@ -108,6 +118,10 @@ final class BodyLimiter extends ChannelDuplexHandler {
     }
 
     private void releasePermit() {
+        if (holdsReservedPermit) {
+            holdsReservedPermit = false;
+            router.getReservedBodyPermits().release();
+        }
         if (holdsOperatorPermit) {
             holdsOperatorPermit = false;
             router.getOperatorBodyPermits().release();

@@ -63,6 +63,7 @@ public final class HttpRouter {
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
     private final Semaphore operatorBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_OPERATOR_BODY_COUNT);
+    private final Semaphore reservedBodyPermits = new Semaphore(BodyLimiter.RESERVED_OPERATOR_BODY_COUNT);
     private final Map<String, Semaphore> publicPermitsByPath = new ConcurrentHashMap<>();
 
     public HttpRouter(NodeIdentity identity, TokenAuthority tokens) {
@@ -246,6 +247,10 @@ public final class HttpRouter {
 
     Semaphore getLargeBodyPermits() {
         return largeBodyPermits;
+    }
+
+    Semaphore getReservedBodyPermits() {
+        return reservedBodyPermits;
     }
 
     Semaphore getOperatorBodyPermits() {

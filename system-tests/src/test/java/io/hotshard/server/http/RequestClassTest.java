@@ -211,6 +211,20 @@ final class RequestClassTest {
         assertEquals(200, createPeer().sendRequest(CALL, body, AUTHORIZATION).status());
     }
 
+    @Test
+    void reservesLargeBodiesForOperators() {
+        String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 2);
+        String request = formatRequest(CALL, body, AUTHORIZATION);
+        for (int index = 0; index < BodyLimiter.MAX_LARGE_BODY_COUNT; index++) {
+            createPeer().sendText(request.substring(0, request.length() - 1));
+        }
+        assertEquals(429, createPeer().sendRequest(CALL, body, AUTHORIZATION).status());
+
+        HttpPeer operator = createPeer();
+        assertNull(operator.sendRequest("GET /slow-admin", body, AUTHORIZATION));
+        assertTrue(operator.channel.isOpen());
+    }
+
     private void countDecodedMessages(HttpPeer peer, Class<?> messageType) {
         String decoderName =
                 peer.channel.pipeline().context(HttpRequestDecoder.class).name();
