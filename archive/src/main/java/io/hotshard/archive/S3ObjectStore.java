@@ -1,8 +1,8 @@
 package io.hotshard.archive;
 
 import io.hotshard.cluster.archive.Archive;
-import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
+import io.hotshard.cluster.archive.UnreadableObjectException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -54,11 +54,11 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
             try {
                 return readRange(name, offset, maxLength);
             } catch (IOException e) {
-                if (isTimeoutOrInterrupt(e) || !canReadDescriptor()) {
+                if (isTimeoutOrInterrupt(e) || isThrottled(e) || !canReadDescriptor()) {
                     throw e;
                 }
                 if (attemptCount == MAX_READ_ATTEMPT_COUNT) {
-                    throw new DamagedObjectException(name, "is unreadable: " + e.getMessage());
+                    throw new UnreadableObjectException(name, "is unreadable: " + e.getMessage());
                 }
             }
         }
@@ -70,6 +70,11 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** S3 throttles each prefix separately, so the descriptor can be readable meanwhile. */
+    private static boolean isThrottled(IOException failure) {
+        return failure.getCause() instanceof S3Exception response && response.isThrottlingException();
     }
 
     private static boolean isTimeoutOrInterrupt(Throwable failure) {

@@ -86,6 +86,14 @@ final class S3ObjectStoreTest {
     }
 
     @Test
+    void reportsNoDamageIfOneObjectIsThrottled() {
+        failureStatusCode = 429;
+        isFailingPath = path -> path.endsWith(OBJECT_NAME);
+
+        assertThrowsExactly(IOException.class, this::readContent);
+    }
+
+    @Test
     void repeatsAReadAfterATransientFailure() throws IOException {
         AtomicInteger requestCount = new AtomicInteger();
         isFailingPath = _ -> requestCount.getAndIncrement() == 0;

@@ -10,9 +10,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.Archive;
+import io.hotshard.cluster.archive.ArchiveCut;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus;
 import io.hotshard.cluster.archive.ArchiveStatus.Interval;
@@ -20,6 +22,7 @@ import io.hotshard.cluster.archive.ArchiveWorker;
 import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
 import io.hotshard.cluster.archive.StalledWorkerException;
+import io.hotshard.cluster.archive.UnreadableObjectException;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.LogChunk;
@@ -71,6 +74,7 @@ final class ArchiveFaultTest {
     private long renewalBytes = NEVER;
     private LogFault logFault = (_, _, reply) -> reply;
     private Predicate<String> isRefused = _ -> false;
+    private Runnable onApplicationFetch = () -> {};
     private int sourceNodeId;
     private long reportedTimeMs;
 
@@ -101,6 +105,46 @@ final class ArchiveFaultTest {
             objects.put(object.getKey(), object.getValue());
         }
         assertTrue(splitCount > 0);
+    }
+
+    @Test
+    void takesNoEarlierCutBecauseOfAnUnreadableObject() throws IOException {
+        restartWorker();
+        archiveIncrements(5);
+        long endMs = archive.readStatus().restorableIntervals().getLast().endMs();
+        int refusalCount = 0;
+
+        for (String name : objects.tailMap("slice-0/log/").keySet()) {
+            ObjectStore store = wrapMethod(ObjectStore.class, archive.store, "readObject", (arguments, call) -> {
+                if (arguments[0].equals(name)) {
+                    throw new UnreadableObjectException(name, "is unreadable");
+                }
+                return call.call();
+            });
+            try (ArchiveCut cut = Archive.openArchive(store).openCut(null, SimulatedArchive.READER)) {
+                assertEquals(endMs, cut.getTimeMs(), name);
+            } catch (IOException e) {
+                assertTrue(e.getMessage().contains(name), e.getMessage());
+                refusalCount++;
+            }
+        }
+        assertTrue(refusalCount > 0);
+    }
+
+    /** A standby would take over while the log's step waits. */
+    @Test
+    void fetchesTheApplicationOfFirstBasesOutsideTheLogStep() throws IOException {
+        incrementCounters();
+        restartWorker();
+        for (int round = 0; round < 10; round++) {
+            scenario.cluster.runFor(200);
+            onApplicationFetch = () -> {};
+            worker.copyBases();
+            onApplicationFetch = () -> fail("archiveLog has fetched the application");
+            worker.archiveLog();
+        }
+
+        assertEquals(1, readCount(null));
     }
 
     @Test
@@ -323,7 +367,10 @@ final class ArchiveFaultTest {
                         renewalBytes,
                         200,
                         1 << 20),
-                () -> new ApplicationSource.ApplicationFiles(0, Map.of("jar", () -> JAR)));
+                () -> {
+                    onApplicationFetch.run();
+                    return new ApplicationSource.ApplicationFiles(0, Map.of("jar", () -> JAR));
+                });
         worker.archiveLog();
         if (timesMs.isEmpty()) {
             runWorkerSteps();

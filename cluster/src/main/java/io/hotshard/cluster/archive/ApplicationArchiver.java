@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the running application when a slice first needs it, and again after damage. */
 record ApplicationArchiver(
@@ -24,8 +25,12 @@ record ApplicationArchiver(
     /**
      * Precedes the object with the first entry of a version, since a cluster keeps only its current jar. A chain that starts
      * from a base can follow the loss of a deploy, after which a known version can have another jar.
+     *
+     * @param prefetched was fetched after the bases of the chains that start at sequence
      */
-    void archiveApplication(List<ChainTail> tails, long sequence) throws IOException {
+    void archiveApplication(
+            List<ChainTail> tails, long sequence, ApplicationSource.@Nullable ApplicationFiles prefetched)
+            throws IOException {
         List<ChainTail> copiedTails = tails.stream()
                 .filter(tail -> tail.getChainId() == sequence && tail.getIndex() > 0)
                 .toList();
@@ -40,9 +45,15 @@ record ApplicationArchiver(
         long timeMs = copiedTails.stream()
                 .mapToLong(ChainTail::getThroughMs)
                 .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+        ArchivedApplication last = catalog.findLastApplication();
+        long newestVersion = Math.max(version, last == null ? 0 : last.version());
+        ApplicationSource.ApplicationFiles current =
+                prefetched != null && !copiedTails.isEmpty() && prefetched.version() >= newestVersion
+                        ? prefetched
+                        : null;
         writer.retryWrite("the application", () -> {
             ApplicationSource.ApplicationFiles application =
-                    resources.application().fetchApplication();
+                    current != null ? current : resources.application().fetchApplication();
             if (application.version() < version) {
                 throw new IOException(
                         "the directory has version=" + application.version() + ", and a shard version=" + version);

@@ -94,7 +94,7 @@ public final class Archive {
                 .collect(Collectors.joining());
         if (timeMs != null && !view.containsTime(timeMs)) {
             // The cut may not need the damaged part of an object, and fails if it does.
-            view = new ArchiveView(heads, sliceCount, head -> new ObjectDamage(head.stream()));
+            view = verification.createUnverifiedView(heads);
             if (view.containsTime(timeMs)) {
                 return new ArchiveCut(objects, view, timeMs, true);
             }
@@ -108,6 +108,7 @@ public final class Archive {
                     + intervals + damage);
         }
         if (timeMs == null && !damage.isEmpty()) {
+            verification.requireProvenEnd(heads, intervals.getLast().endMs());
             LOGGER.warn("The restorable intervals are {}{}", intervals, damage);
         }
         return new ArchiveCut(

@@ -109,7 +109,7 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
             try {
                 return readHeadAt(sequence);
             } catch (DamagedObjectException e) {
-                damage.recordDamage(e.getObjectName());
+                damage.recordFailure(e);
                 sequence = findLastSequenceBefore(Math.min(sequence, parseLogName(e.getObjectName())));
             }
         }

@@ -4,12 +4,14 @@ import io.hotshard.cluster.archive.ArchiveStream.Head;
 import io.hotshard.cluster.archive.VerificationPass.Scope;
 import io.hotshard.cluster.backup.TaskRunner;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The damage that a reader has found in an archive. One thread at a time. */
 public final class ArchiveVerification {
@@ -64,6 +66,32 @@ public final class ArchiveVerification {
         return new ArchiveView(heads, streams.size(), this::getDamage);
     }
 
+    /** Throws if intactEndMs precedes the archive's end, unless all damage is proven. A later attempt may read more. */
+    void requireProvenEnd(List<Head> heads, long intactEndMs) throws IOException {
+        UnreadableObjectException failure = damageBySliceIndex.stream()
+                .flatMap(damage -> Stream.ofNullable(damage.findReadFailure()))
+                .findFirst()
+                .orElse(null);
+        if (failure == null) {
+            return;
+        }
+        boolean omitsObjects = heads.stream()
+                .anyMatch(head ->
+                        getDamage(head).findFirstSequence(head.last().header().sequence() + 1) != Long.MAX_VALUE);
+        if (omitsObjects
+                || createUnverifiedView(heads).listIntervals().stream()
+                        .anyMatch(interval -> interval.endMs() > intactEndMs)) {
+            throw new IOException(
+                    failure.getMessage() + "; repeat the command, or give up the later writes with --time "
+                            + Instant.ofEpochMilli(intactEndMs),
+                    failure);
+        }
+    }
+
+    ArchiveView createUnverifiedView(List<Head> heads) throws IOException {
+        return new ArchiveView(heads, streams.size(), head -> new ObjectDamage(head.stream()));
+    }
+
     List<String> listDamagedNames(List<Head> heads) {
         Map<Integer, StreamCatalog> catalogsBySliceIndex =
                 heads.stream().collect(Collectors.toMap(head -> head.stream().sliceIndex(), Head::catalog));
@@ -83,6 +111,16 @@ public final class ArchiveVerification {
     }
 
     private VerificationPass createPass(Head head) {
-        return new VerificationPass(head.stream(), (name, _) -> getDamage(head).recordDamage(name));
+        return new VerificationPass(head.stream(), new VerificationPass.Listener() {
+            @Override
+            public void handleDamage(String objectName, boolean isAbsentFromListing) {
+                getDamage(head).recordDamage(objectName);
+            }
+
+            @Override
+            public void handleFailure(DamagedObjectException failure) {
+                getDamage(head).recordFailure(failure);
+            }
+        });
     }
 }

@@ -85,6 +85,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private final SliceUseReader otherSlices;
     private final StreamWriter writer;
     private final ApplicationArchiver applications;
+    private final ApplicationPrefetcher prefetcher;
     private final PauseHistory pauses;
     private long sequence;
     private long checkpointSequence;
@@ -123,6 +124,7 @@ public final class ArchiveWorker implements AutoCloseable {
         backfills = new Backfills(catalog);
         otherSlices = new SliceUseReader(archive, options.slice(), catalog);
         applications = new ApplicationArchiver(stream, catalog, damage, writer, resources);
+        prefetcher = new ApplicationPrefetcher(resources.application());
         if (head != null) {
             resumeChains(head);
         }
@@ -151,9 +153,16 @@ public final class ArchiveWorker implements AutoCloseable {
         }
         planLostShards();
         boolean isBehind = fetchEntries();
-        bases.listRequests().forEach(this::acceptBase);
+        ApplicationPrefetcher.Prefetch prefetch = prefetcher.getPrefetch();
+        bases.listRequests().stream()
+                .filter(request -> tailsByShardId.containsKey(request.shardId())
+                        || prefetch.requests().contains(request))
+                .forEach(this::acceptBase);
+        prefetcher.setFirstBaseRequests(bases.listRequests().stream()
+                .filter(request -> !tailsByShardId.containsKey(request.shardId()))
+                .collect(Collectors.toSet()));
         recordSparePeriods();
-        applications.archiveApplication(listAllTails(), sequence);
+        applications.archiveApplication(listAllTails(), sequence, prefetch.application());
         recordLoggedPauses();
         writeObject();
         monitorStalls();
@@ -162,7 +171,9 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Works on the pending bases for about a second. Returns whether it can continue at once. */
     public boolean copyBases() throws IOException {
-        return bases.advanceCopies(isBusy);
+        boolean canContinue = bases.advanceCopies(isBusy);
+        prefetcher.prefetchApplication(bases, baseClient);
+        return canContinue;
     }
 
     /** Learns of new shards and moved replicas. */

@@ -2,8 +2,8 @@ package io.hotshard.cluster.archive;
 
 import java.io.IOException;
 
-/** An object is missing or unreadable, although the store answers. */
-public final class DamagedObjectException extends IOException {
+/** An object is missing, corrupt or unreadable, although the store answers. */
+public class DamagedObjectException extends IOException {
     private final String objectName;
 
     /** problem continues the sentence that begins with the object's name. */

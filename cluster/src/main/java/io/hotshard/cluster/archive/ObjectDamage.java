@@ -8,15 +8,30 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The objects of one slice that were found to be missing or damaged. Thread-safe. */
 final class ObjectDamage {
     private final ArchiveStream stream;
     private final NavigableSet<Long> logSequences = new ConcurrentSkipListSet<>();
     private final NavigableSet<String> otherNames = new ConcurrentSkipListSet<>();
+    private volatile @Nullable UnreadableObjectException readFailure;
 
     ObjectDamage(ArchiveStream stream) {
         this.stream = stream;
+    }
+
+    void recordFailure(DamagedObjectException failure) {
+        recordDamage(failure.getObjectName());
+        if (failure instanceof UnreadableObjectException unreadable) {
+            readFailure = unreadable;
+        }
+    }
+
+    /** Returns the last failure that proves no damage. */
+    @Nullable
+    UnreadableObjectException findReadFailure() {
+        return readFailure;
     }
 
     /** Returns whether the damage is new. */

@@ -67,6 +67,10 @@ final class VerificationPass {
     interface Listener {
         /** isAbsentFromListing tells whether every later listing will also show the damage. */
         void handleDamage(String objectName, boolean isAbsentFromListing) throws IOException;
+
+        default void handleFailure(DamagedObjectException failure) throws IOException {
+            handleDamage(failure.getObjectName(), false);
+        }
     }
 
     @FunctionalInterface
@@ -178,7 +182,7 @@ final class VerificationPass {
         try {
             return check.runCheck();
         } catch (DamagedObjectException e) {
-            listener.handleDamage(e.getObjectName(), false);
+            listener.handleFailure(e);
             return 0;
         }
     }

@@ -1,7 +1,7 @@
 package io.hotshard.server.backup;
 
-import io.hotshard.cluster.archive.DamagedObjectException;
 import io.hotshard.cluster.archive.ObjectStore;
+import io.hotshard.cluster.archive.UnreadableObjectException;
 import io.hotshard.server.admin.Location;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.PrivateFiles;
@@ -79,7 +79,7 @@ public final class DirectoryObjectStore implements ObjectStore {
         } catch (ClosedByInterruptException | AccessDeniedException e) {
             throw e;
         } catch (IOException e) {
-            throw new DamagedObjectException(name, "of the archive " + root + " is unreadable: " + e);
+            throw new UnreadableObjectException(name, "of the archive " + root + " is unreadable: " + e);
         }
     }
 
