@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | With a digit selected, the Shards table stayed "healthy" after two of three nodes were killed | A panel with a selection was not updated | `replaceContent` replaces only the nodes that differ |
-| "Nodes unsafe to restart 0" meant node 0 | The IDs had no noun | It reads "node 0" or "nodes 0, 1" |
+| "Nodes unsafe to restart 0" meant node 0 | A single ID had no noun | It reads "node 0" |
 | After a disconnection, the charts drew steady traffic over an outage | Another page had kept the node's baseline recent, so the next snapshot had rates | A snapshot says which time its rates cover, and the line breaks where more than one snapshot is missing |
 | A paused function was never named, and its writes counted as `invalidCall` | The snapshot lacked the pauses, and a refused write is an `InvalidCall` | Maintenance lists the pauses. Writes count under their function, and so do reads, which were not counted at all. |
 

@@ -178,7 +178,7 @@ describe("the web console", { skip }, () => {
     const [page, snapshot] = await openMutableSnapshot(context);
     snapshot.maintenance.warmingNodeIds = [1, 2];
     snapshot.maintenance.restartUnsafeNodeIds = [0];
-    await waitForText(page, "#maintenance", /Nodes warming upnodes 1, 2Nodes unsafe to restartnode 0/);
+    await waitForText(page, "#maintenance", /Nodes warming up1, 2Nodes unsafe to restartnode 0/);
   });
 
   test("draws no line over the snapshots that only other pages have received", async (context) => {

@@ -203,12 +203,11 @@ function createHotPartitionRow({ partition, callsPerSecond, shardId, leaderNodeI
 function renderMaintenance({ maintenance }) {
   /** @param {number[]} nodeIds */
   const formatNodes = (nodeIds) => {
-    if (nodeIds.length === 0) {
-      return "none";
+    // A single number would read as a count.
+    if (nodeIds.length === 1) {
+      return `node ${nodeIds.join()}`;
     }
-    return nodeIds.length > MAX_LARGE_CELLS
-      ? formatQuantity(nodeIds.length, "node")
-      : `${nodeIds.length === 1 ? "node" : "nodes"} ${nodeIds.join(", ")}`;
+    return nodeIds.length > MAX_LARGE_CELLS ? formatQuantity(nodeIds.length, "node") : nodeIds.join(", ") || "none";
   };
   const facts = {
     "Application version": maintenance.applicationVersions.join(" and "),
