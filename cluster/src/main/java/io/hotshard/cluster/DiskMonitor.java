@@ -1,6 +1,8 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.batch.BatchCounters;
 import io.hotshard.replication.DiskState;
+import io.hotshard.replication.Replica;
 import io.hotshard.replication.TransferAdmission;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.checkpoint.StoreSizes;
@@ -9,6 +11,7 @@ import io.hotshard.storage.log.LogListing;
 import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,11 @@ final class DiskMonitor implements TransferAdmission {
     private final DiskBudget budget;
     private ChangeRetention retention = ChangeRetention.NONE;
     private LongSupplier wallClock = () -> 0;
+    private LongSupplier confirmedClock = () -> Replica.UNKNOWN_TIME;
+
+    /** The shard's time in the last applied batch, as of the last measurement. */
+    private long batchTimeMs;
+
     private DiskSpace space;
     private DiskState state = DiskState.AVAILABLE;
     private @Nullable String refusal;
@@ -91,10 +99,20 @@ final class DiskMonitor implements TransferAdmission {
         remainingExhaustedMeasurementCount = EXHAUSTION_REPORT_NS / MEASUREMENT_INTERVAL_NS;
     }
 
-    /** newWallClock returns milliseconds. */
-    void setChangeRetention(ChangeRetention newRetention, LongSupplier newWallClock) {
+    void setChangeRetention(ChangeRetention newRetention) {
         retention = newRetention;
+    }
+
+    /** Both return milliseconds. newConfirmedClock is {@link Replica#getConfirmedTimeMs}. */
+    void setClocks(LongSupplier newWallClock, LongSupplier newConfirmedClock) {
         wallClock = newWallClock;
+        confirmedClock = newConfirmedClock;
+    }
+
+    /** Returns the confirmed time, or while there is none, this node's wall time. */
+    long estimateTimeMs() {
+        long confirmedTimeMs = confirmedClock.getAsLong();
+        return confirmedTimeMs == Replica.UNKNOWN_TIME ? wallClock.getAsLong() : confirmedTimeMs;
     }
 
     long getMaxLogAgeMs() {
@@ -125,6 +143,9 @@ final class DiskMonitor implements TransferAdmission {
 
     private void measureDisk() {
         measuring = true;
+        if (!store.isLoadingRows()) {
+            batchTimeMs = BatchCounters.readFrom(store.getRows()).timeMs();
+        }
         measuredWrittenBytes = countWrittenBytes();
         nextMeasurementNs = nowNs + MEASUREMENT_INTERVAL_NS;
         long appendedBytes = log.getAppendedBytes();
@@ -144,6 +165,9 @@ final class DiskMonitor implements TransferAdmission {
             measuredLogBytes = appendedBytes;
             remainingExhaustedMeasurementCount = Math.max(0, remainingExhaustedMeasurementCount - 1);
             updateState(measurement.space());
+            if (!filesRemoved) {
+                expireRetainedLog();
+            }
         });
     }
 
@@ -214,15 +238,25 @@ final class DiskMonitor implements TransferAdmission {
 
     private void limitRetainedLog() {
         RetainedLog retained = log.getRetainedLog();
-        long wallTimeMs = wallClock.getAsLong();
         boolean enabled = retention.durationMs() > 0 && retention.maxNodeBytes() > 0 && !isSpaceNeeded();
-        retained.setEnabled(enabled, wallTimeMs);
-        while ((exceedsRetentionBudget(retained)
-                        || !enabled
-                        || retained.getOldestTimeMs() < wallTimeMs - retention.durationMs())
-                && retained.getOldestTimeMs() != Long.MAX_VALUE) {
+        retained.setEnabled(enabled, Math.max(batchTimeMs, confirmedClock.getAsLong()));
+        while ((exceedsRetentionBudget(retained) || !enabled) && retained.getOldestTimeMs() != Long.MAX_VALUE) {
             retained.releaseOldestSegment();
         }
+    }
+
+    /** This node's wall clock alone expires nothing, because it can be wrong. While a voter is down, no time may be confirmed. */
+    private void expireRetainedLog() {
+        long monotonicMs = TimeUnit.NANOSECONDS.toMillis(nowNs);
+        long confirmedTimeMs = confirmedClock.getAsLong();
+        RetainedLog retained = log.getRetainedLog();
+        if (confirmedTimeMs == Replica.UNKNOWN_TIME) {
+            retained.dateRecoveredSegments(monotonicMs, Math.min(batchTimeMs, wallClock.getAsLong()), batchTimeMs);
+        } else {
+            retained.dateRecoveredSegments(monotonicMs, confirmedTimeMs, batchTimeMs);
+            retained.finishDating();
+        }
+        retained.releaseExpiredSegments(monotonicMs, retention.durationMs());
     }
 
     private boolean exceedsRetentionBudget(RetainedLog retained) {
