@@ -1,9 +1,11 @@
 package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.Empty;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionId;
@@ -11,12 +13,21 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import java.util.HashMap;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.client.core.CallException;
+import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.protocol.HomeRedirect;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -29,10 +40,10 @@ final class HomeForwardingTest {
     private static final Table<Account> ACCOUNTS = Table.define(1, "accounts", TallyApplication.KIND, Account.class);
     private static final Visit VISIT = new Visit(100);
 
-    /** Each is deployed as soon as a shard has run the selector with its offset. */
-    private final Map<Long, Catalog> nextCatalogsByOffset = new HashMap<>();
+    /** Each is deployed as soon as a shard has run the selector of the preceding version. */
+    private final Queue<Catalog> nextCatalogs = new ArrayDeque<>();
 
-    private final TransactionFunction<Visit, Account> clientFunction = defineFunction(-1);
+    private final TransactionFunction<Visit, Account> clientFunction = defineFunction(-2, -1);
 
     @AutoClose
     private final TallyCluster cluster = new TallyCluster(createCatalog(0, 0));
@@ -43,21 +54,13 @@ final class HomeForwardingTest {
     @Test
     void executesOnceInTheHomeOfTheRunningVersion() {
         Supplier<CallOutcome<Account>> outcome = requests.submitCall(clientFunction, VISIT, requestId);
-        nextCatalogsByOffset.put(0L, createCatalog(1, 1));
+        nextCatalogs.add(createCatalog(1, 1));
 
         Account expectedAccount = new Account(101, 1);
         assertEquals(Result.ok(expectedAccount), outcome.get().result());
 
         cluster.deployCatalog(createCatalog(2, 0));
-        assertEquals(
-                Result.ok(expectedAccount),
-                requests.submitCall(clientFunction, VISIT, requestId).get().result());
-        assertEquals(
-                Result.ok(expectedAccount),
-                requests.submitCancellation(clientFunction, VISIT, requestId)
-                        .get()
-                        .result());
-        assertEquals(List.of(expectedAccount), requests.exportTable(ACCOUNTS));
+        assertSingleExecution(cluster, expectedAccount);
     }
 
     @Test
@@ -72,32 +75,133 @@ final class HomeForwardingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a request is forwarded only once", withExceptions = AssertionFailedError.class)
     void executesAfterTwoChangesOfItsHome() {
         assertEquals(
                 Result.ok(new Account(100, 1)), callDuringDeployAndRollback().result());
     }
 
+    @Test
+    void executesOnceAfterRepeatedVisitsOfTheSameHomes() throws IOException {
+        Supplier<CallOutcome<Account>> outcome = requests.submitCall(clientFunction, VISIT, requestId);
+        for (long version = 1; version <= 5; version++) {
+            nextCatalogs.add(createCatalog(version, version % 2));
+        }
+
+        Account expectedAccount = new Account(101, 1);
+        assertEquals(Result.ok(expectedAccount), outcome.get().result());
+        assertSingleExecution(cluster, expectedAccount);
+
+        SimulatedBackup backup = new ScriptedCommand(cluster.cluster, ScriptedCommand.Interceptor.NONE).takeBackup();
+        try (TallyCluster restored = new TallyCluster(createCatalog(0, 2))) {
+            new ScriptedCommand(restored.cluster, ScriptedCommand.Interceptor.NONE).restoreBackup(backup);
+            assertSingleExecution(restored, expectedAccount);
+        }
+    }
+
+    /** Half of the shards switch one second before the others. */
+    @ParameterizedTest(name = "clusterVersion={0}")
+    @ValueSource(ints = {ClusterVersions.V2, ClusterVersions.V3})
+    void storesNoFailureWhileShardsRunDifferentVersions(int clusterVersion) {
+        try (TallyCluster mixed = new TallyCluster(createCatalog(0, 0), clusterVersion)) {
+            Catalog nextCatalog = createCatalog(1, 1000);
+            mixed.cluster.getShards().stream()
+                    .limit(2)
+                    .flatMap(shard -> shard.getHosts().stream())
+                    .forEach(host -> host.deliverInput(replica -> replica.updateCatalog(nextCatalog)));
+            mixed.cluster.getEvents().schedule(1_000_000_000, () -> mixed.deployCatalog(nextCatalog));
+            Requests calls = mixed.cluster.getRequests();
+            List<Supplier<CallOutcome<Account>>> outcomes = LongStream.range(0, 64)
+                    .mapToObj(id ->
+                            calls.submitCall(clientFunction, new Visit(id), calls.createRequestId(clientFunction)))
+                    .toList();
+
+            int resultCount = 0;
+            for (Supplier<CallOutcome<Account>> outcome : outcomes) {
+                CallException error = (CallException) outcome.get().error();
+                if (error == null) {
+                    resultCount++;
+                } else {
+                    // No request is forwarded before cluster version 3.
+                    assertEquals(ClusterVersions.V2, clusterVersion, error::toString);
+                    assertFalse(error.isFinal(), error::toString);
+                }
+            }
+            assertEquals(
+                    Collections.nCopies(resultCount, 1),
+                    calls.exportTable(ACCOUNTS).stream()
+                            .map(Account::visitCount)
+                            .toList());
+        }
+    }
+
+    /** It reads only the target and the first hash, and would execute again in the home under the unsalted ID. */
+    @Test
+    void keepsClientOfEarlierReleaseInThePartitionOfASaltedRecord() {
+        HomeRedirect redirect =
+                new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, 7, 2, HomeRedirect.computeKeySalt(2));
+        byte[] reply = redirect.encodeReply(5);
+
+        assertEquals(redirect, HomeRedirect.decode(new ByteReader(reply, 1, reply.length - 1)));
+        assertEquals(
+                new HomeRedirect(HomeRedirect.Target.RECORDED_HOME, 5),
+                HomeRedirect.decode(new ByteReader(reply, 1, 1 + Long.BYTES)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a scheduled call stays in its earlier home", withExceptions = AssertionFailedError.class)
+    void executesScheduledCallInTheHomeOfTheRunningVersion() {
+        TransactionFunction<Visit, Account> countVisit = defineFunction(0, 0);
+        TransactionFunction<Visit, Empty> scheduleVisit = TransactionFunction.define(
+                        "scheduleVisit", Visit.class, Empty.class)
+                .homeIn(TallyApplication.KIND, Visit::accountId)
+                .writes((context, visit) -> {
+                    context.schedule(context.getTimeMs() + 1000, countVisit, visit);
+                    return Result.ok();
+                });
+        cluster.deployCatalog(new Catalog(
+                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(countVisit, scheduleVisit)),
+                1,
+                FunctionMonitor.NONE));
+        requests.executeRequest(scheduleVisit, VISIT);
+
+        cluster.deployCatalog(createCatalog(2, 1));
+        cluster.cluster.runFor(10_000);
+
+        assertEquals(List.of(new Account(101, 1)), requests.exportTable(ACCOUNTS));
+    }
+
+    private void assertSingleExecution(TallyCluster target, Account expectedAccount) {
+        Requests calls = target.cluster.getRequests();
+        assertEquals(
+                Result.ok(expectedAccount),
+                calls.submitCall(clientFunction, VISIT, requestId).get().result());
+        assertEquals(
+                Result.ok(expectedAccount),
+                calls.submitCancellation(clientFunction, VISIT, requestId).get().result());
+        assertEquals(List.of(expectedAccount), calls.exportTable(ACCOUNTS));
+    }
+
     private CallOutcome<Account> callDuringDeployAndRollback() {
         Supplier<CallOutcome<Account>> outcome = requests.submitCall(clientFunction, VISIT, requestId);
-        nextCatalogsByOffset.put(0L, createCatalog(1, 1));
-        nextCatalogsByOffset.put(1L, createCatalog(2, 0));
+        nextCatalogs.add(createCatalog(1, 1));
+        nextCatalogs.add(createCatalog(2, 0));
         return outcome.get();
     }
 
     private Catalog createCatalog(long version, long offset) {
         return new Catalog(
-                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(defineFunction(offset))),
+                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(defineFunction(version, offset))),
                 version,
                 FunctionMonitor.NONE);
     }
 
     /** The table is not lendable, so the function fails in any partition but its version's home. */
-    private TransactionFunction<Visit, Account> defineFunction(long offset) {
+    private TransactionFunction<Visit, Account> defineFunction(long version, long offset) {
         return TransactionFunction.define("countVisit", Visit.class, Account.class)
                 .homeIn(TallyApplication.KIND, visit -> {
-                    Catalog nextCatalog = nextCatalogsByOffset.remove(offset);
-                    if (nextCatalog != null) {
+                    Catalog nextCatalog = nextCatalogs.peek();
+                    if (nextCatalog != null && nextCatalog.getVersion() == version + 1) {
+                        nextCatalogs.remove();
                         cluster.cluster.getEvents().schedule(0, () -> cluster.deployCatalog(nextCatalog));
                     }
                     return visit.accountId() + offset;

@@ -2,6 +2,7 @@ package io.hotshard.server.deploy;
 
 import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.engine.batch.CatalogFloor;
@@ -49,7 +50,31 @@ public record FunctionPauser(ClusterFile cluster, Duration shardTimeout) {
         if (!PausedFunctions.readNames(admin.getClusterState()).contains(name)) {
             requireFunction(name);
         }
+        waitForStagedRelease(admin);
         return new SettingUpdater(admin).listPendingNodeIds(updateNames(admin, names -> names.remove(name)));
+    }
+
+    /** A node that restarts while a release is staged cannot tell which functions must stay paused until that release runs. */
+    private void waitForStagedRelease(AdminClient admin) throws IOException {
+        Deployment deployment = Deployer.fetchDeployment(admin);
+        long version = deployment.staged().version();
+        if (deployment.engines().version() == version) {
+            return;
+        }
+        try {
+            admin.waitForState(
+                    state -> {
+                        Deployment current = Deployment.findInState(state);
+                        return current != null && current.engines().version() >= version;
+                    },
+                    shardTimeout);
+        } catch (IOException e) {
+            throw new IOException(
+                    "nothing was resumed, because version " + version + " is staged and the shards still run version "
+                            + deployment.engines().version()
+                            + "; repeat the command after that deploy or another has completed",
+                    e);
+        }
     }
 
     /**
