@@ -16,6 +16,12 @@ final class CallTimestamps {
     private static final int SHARD_ID_BITS = 20;
     private static final long MAX_SHARING_NS = 100_000_000;
 
+    /** In the year 2109. A later wall time is ignored, so that the logical clock has 2^41 steps below MAX_TIME_MS. */
+    private static final long MAX_WALL_TIME_MS = 1L << 42;
+
+    /** Release 0.4.0 can send a later time. It is ignored, because a timestamp overflows at 2^43. */
+    private static final long MAX_TIME_MS = MAX_WALL_TIME_MS + (1L << 41);
+
     record Timestamp(long value, long issuedNs) {}
 
     private final int shardId;
@@ -43,7 +49,9 @@ final class CallTimestamps {
     }
 
     void observeTimeMs(long timeMs) {
-        latestTimeMs = Math.max(latestTimeMs, timeMs);
+        if (timeMs <= MAX_TIME_MS) {
+            latestTimeMs = Math.max(latestTimeMs, timeMs);
+        }
     }
 
     /**
@@ -56,7 +64,8 @@ final class CallTimestamps {
 
     Timestamp issueTimestamp(long nowNs) {
         if (nowNs > sharingEndNs) {
-            latestTimeMs = Math.max(latestTimeMs + 1, clock.getWallTimeMs());
+            long wallTimeMs = clock.getWallTimeMs();
+            latestTimeMs = Math.max(latestTimeMs + 1, wallTimeMs <= MAX_WALL_TIME_MS ? wallTimeMs : 0);
             currentTimestamp = new Timestamp((latestTimeMs << SHARD_ID_BITS) + shardId, nowNs);
             sharingEndNs = nowNs + Math.min(MAX_SHARING_NS, longestWaitNs * 3 / 4);
             longestWaitNs = 0;
