@@ -14,7 +14,6 @@ final class FollowerClock {
     private static final long MAX_ROUNDING_ERROR_MS = 1;
 
     private final long maxReportAgeNs;
-    private final long maxOffsetGrowthMs;
 
     /** Requests after this sequence were sent no earlier than pendingRequestNs. */
     private long pendingSequence = NO_SEQUENCE;
@@ -37,10 +36,11 @@ final class FollowerClock {
     private long offsetGrowthMs;
 
     private boolean predatesSuspension;
+    /** How far the leader's wall clock had advanced since the request, at the last check. */
+    private long elapsedWallMs;
 
-    FollowerClock(long electionTimeoutNs, long heartbeatIntervalNs) {
+    FollowerClock(long electionTimeoutNs) {
         maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
-        maxOffsetGrowthMs = heartbeatIntervalNs / NANOS_PER_MILLI + MAX_ROUNDING_ERROR_MS;
     }
 
     /** Times the next request, unless a timed one is unanswered. sentSequence is that of the follower's last one. */
@@ -66,13 +66,18 @@ final class FollowerClock {
             offsetGrowthMs = Math.min(lastOffsetGrowthMs, growthMs);
             lastOffsetGrowthMs = growthMs;
             predatesSuspension = false;
+            elapsedWallMs = 0;
         }
     }
 
-    /** Expires the report if the leader's wall clock has stepped ahead since the request, as it does in a suspension. */
+    /**
+     * Expires the report if the leader's wall clock has stepped ahead since the request, as it does in a suspension. A step that is
+     * too small to tell from rounding raises the upper bound instead.
+     */
     void checkSuspension(long leaderTimeMs, long monotonicNs) {
-        predatesSuspension |=
-                computeOffsetMs(leaderTimeMs, monotonicNs) - requestOffsetMs > maxOffsetGrowthMs + 2 * offsetGrowthMs;
+        long growthMs = computeOffsetMs(leaderTimeMs, monotonicNs) - requestOffsetMs;
+        predatesSuspension |= growthMs > MAX_ROUNDING_ERROR_MS + 2 * offsetGrowthMs;
+        elapsedWallMs = leaderTimeMs - requestOffsetMs - Math.floorDiv(requestNs, NANOS_PER_MILLI);
     }
 
     /** Returns Quorum.NO_VALUE without a recent report. */
@@ -82,7 +87,16 @@ final class FollowerClock {
 
     /** Returns Quorum.NO_VALUE without a recent report. */
     long getMaxTimeMs(long monotonicNs) {
-        return advanceReport(Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI), monotonicNs);
+        return advanceReport(
+                Math.max(Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI), elapsedWallMs), monotonicNs);
+    }
+
+    /** Like {@link #getMinTimeMs}, but also from the first slow round trip, which bounds the clock only from below. */
+    long getLateMinTimeMs(long monotonicNs) {
+        long ageNs = monotonicNs - responseNs;
+        return reportedTimeMs != Quorum.NO_VALUE && ageNs <= maxReportAgeNs + lastRoundTripNs
+                ? reportedTimeMs + Math.floorDiv(ageNs, NANOS_PER_MILLI)
+                : Quorum.NO_VALUE;
     }
 
     /** Like {@link #getMinTimeMs}, but the follower's {@link ConfirmedTime} counts if its wall clock is behind that. */

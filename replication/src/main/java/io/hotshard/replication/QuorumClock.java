@@ -68,7 +68,12 @@ final class QuorumClock {
             context.confirmedTime.confirmTime(minTimeMs);
             return timeMs;
         }
-        return Math.max(timeMs, updateAdvancedTimeMs(ownTimeMs, minTimeMs, nowNs));
+        long lateTimeMs = computeQuorumTimeMs(
+                ownTimeMs,
+                follower -> follower.isReachable()
+                        ? follower.getClock().getLateMinTimeMs(nowNs)
+                        : follower.getClock().getMinTimeMs(nowNs));
+        return Math.max(Math.max(timeMs, lateTimeMs), updateAdvancedTimeMs(ownTimeMs, minTimeMs, nowNs));
     }
 
     /** See {@link Replica#getMaxClockTimeMs}. */

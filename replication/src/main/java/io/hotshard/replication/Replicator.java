@@ -106,7 +106,7 @@ final class Replicator {
         this.context = context;
         this.nodeId = nodeId;
         this.arbiter = arbiter;
-        clock = new FollowerClock(context.electionTimeoutNs, context.heartbeatIntervalNs);
+        clock = new FollowerClock(context.electionTimeoutNs);
         log = context.log;
         frameSender = new FrameSender(context, nodeId);
         throttle = new CatchUpThrottle(context);

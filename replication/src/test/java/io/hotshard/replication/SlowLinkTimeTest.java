@@ -43,6 +43,20 @@ final class SlowLinkTimeTest {
         assertTrue(countSamplesWithoutTime(100) <= 2 * TestCluster.ELECTION_TIMEOUT_MS);
     }
 
+    /** The restarted follower has no confirmed time, so only the slow one can confirm the leader's clock. */
+    @ParameterizedTest(name = "delayMs={0}")
+    @ValueSource(ints = {1000, 3000})
+    void usesFirstReportOfSlowFollowerIfOtherClockIsBehind(int delayMs) {
+        cluster.addedDelayMs = packet -> packet.involvesNode(cluster.getNode(2)) ? delayMs : 0;
+        cluster.runForMs(2L * delayMs + TestCluster.ELECTION_TIMEOUT_MS);
+        TestNode follower = cluster.getNode(1);
+        follower.crashProcess();
+        follower.wallClockOffsetMs = -3_600_000;
+        follower.startProcess();
+
+        assertTrue(countSamplesWithoutTime(delayMs + 10) <= 2 * TestCluster.ELECTION_TIMEOUT_MS);
+    }
+
     /** Each round trip then looks like a suspension of the leader. */
     @Test
     void hasTimeWithSlowLinksWhileLeadersWallClockOutrunsItsMonotonicClock() {

@@ -40,7 +40,7 @@ final class ShardTimeScenarioTest {
 
     /** Linux stops the monotonic clock while a machine is suspended. */
     @ParameterizedTest(name = "leaderOffsetMs={0}, pauseMs={1}")
-    @CsvSource({"0, 4000", "0, 100", "2000, 4000", "3600000, 4000", "-3600000, 4000"})
+    @CsvSource({"0, 4000", "0, 100", "0, 30", "0, 10", "0, 2", "0, 1", "2000, 4000", "3600000, 4000", "-3600000, 4000"})
     void showsTimeOfArrivalAfterAllMachinesWereSuspended(long leaderOffsetMs, int pauseMs) {
         assertTimeOfArrivalAfterPauses(leaderOffsetMs, pauseMs, true);
     }
