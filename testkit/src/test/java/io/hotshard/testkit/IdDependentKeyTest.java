@@ -2,7 +2,6 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -37,6 +36,7 @@ final class IdDependentKeyTest {
         QUOTIENT,
         QUOTIENT_AND_ID,
         OVERFLOWING,
+        VARYING_ORDER,
         RANDOM,
         RANDOM_AND_ID,
         TIME_REMAINDER,
@@ -87,6 +87,11 @@ final class IdDependentKeyTest {
                     case QUOTIENT -> new Entry(order.userId(), id / 1_000_000, 0);
                     case QUOTIENT_AND_ID -> new Entry(order.userId(), id / 1_000_000, id);
                     case OVERFLOWING -> new Entry(order.userId(), id * 1_000_000_007, 0);
+                    case VARYING_ORDER -> {
+                        long firstIndex = Long.bitCount(id) % 2;
+                        context.put(ENTRIES, new Entry(order.userId(), 2 * id + firstIndex, 0));
+                        yield new Entry(order.userId(), 2 * id + 1 - firstIndex, 0);
+                    }
                     case RANDOM -> new Entry(order.userId(), RANDOM.nextInt(4), 0);
                     case RANDOM_AND_ID -> new Entry(order.userId(), RANDOM.nextInt(2), id);
                     case TIME_PARTITION ->
@@ -129,15 +134,15 @@ final class IdDependentKeyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ID", "NEGATED", "SCALED", "OVERFLOWING", "WITH_SCHEDULED_CALL_ID"})
+    @EnumSource(names = {"ID", "NEGATED", "SCALED", "OVERFLOWING", "VARYING_ORDER", "WITH_SCHEDULED_CALL_ID"})
     void commitsInIdOrderIfKeyIsLinearInId(KeyFormula formula) {
         assertEquals(0, countInversions(formula));
     }
 
     @ParameterizedTest
     @EnumSource(names = {"HASHED", "REMAINDER", "PARTITION"})
-    void commitsWithItsFirstIdIfKeyIsNotLinearInId(KeyFormula formula) {
-        assertNotEquals(0, countInversions(formula));
+    void commitsInIdOrderIfKeyIsNotLinearInId(KeyFormula formula) {
+        assertEquals(0, countInversions(formula));
     }
 
     @ParameterizedTest
@@ -154,7 +159,7 @@ final class IdDependentKeyTest {
     }
 
     @Test
-    void commitsWithEarlierIdIfKeysOfAllIdsHaveRows() {
+    void commitsInIdOrderIfKeysOfAllIdsHaveRows() {
         long lastId = submitOrder(shopId, KeyFormula.ID)
                 .get()
                 .requireResult()
@@ -162,7 +167,7 @@ final class IdDependentKeyTest {
                 .transactionId();
         fillRows(lastId, 0);
 
-        assertNotEquals(0, countInversions(KeyFormula.ID));
+        assertEquals(0, countInversions(KeyFormula.ID));
     }
 
     @ParameterizedTest
@@ -171,7 +176,7 @@ final class IdDependentKeyTest {
         assertEquals(0, countInversions(formula));
     }
 
-    /** The same function's other calls do keep their IDs. */
+    /** The same function's other calls do reserve their IDs. */
     @ParameterizedTest
     @EnumSource(names = {"RANDOM", "RANDOM_AND_ID"})
     void commitsInIdOrderIfKeyIsRandomAmongFewValues(KeyFormula formula) {
@@ -185,10 +190,7 @@ final class IdDependentKeyTest {
             cluster.runFor(1);
         }
 
-        for (Supplier<CallOutcome<Receipt>> call : calls) {
-            Receipt receipt = call.get().requireResult().getValue();
-            assertTrue(receipt.transactionId() > receipt.previousTransactionId(), receipt::toString);
-        }
+        assertCommittedInIdOrder(calls);
     }
 
     @ParameterizedTest
@@ -209,6 +211,43 @@ final class IdDependentKeyTest {
 
         assertNull(submitOrder(userId, formula).get().error());
         assertEquals(0, countInversions(formula));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HASHED", "REMAINDER", "PARTITION", "VARYING_ORDER"})
+    void commitsConcurrentCallsInIdOrder(KeyFormula formula) {
+        List<Supplier<CallOutcome<Receipt>>> calls = new ArrayList<>();
+        for (int ms = 0; ms < 500; ms++) {
+            for (int index = 0; index < 4; index++) {
+                calls.add(submitOrder(Scenario.getNeighborId(userId, calls.size() % 97), formula));
+            }
+            for (int index = 0; index < 40; index++) {
+                calls.add(submitOrder(shopId, KeyFormula.ID));
+            }
+            cluster.runFor(1);
+        }
+
+        assertCommittedInIdOrder(calls);
+    }
+
+    @Test
+    void commitsInIdOrderIfFramesAreLostAndDelayed() {
+        List<Supplier<CallOutcome<Receipt>>> calls = new ArrayList<>();
+        cluster.getNetwork().setFrameFaults(new SimulatedNetwork.FrameFaults(0.02, 0, 0.05));
+        for (int ms = 0; ms < 2_000; ms++) {
+            calls.add(submitOrder(Scenario.getNeighborId(userId, ms), KeyFormula.HASHED));
+            calls.add(submitOrder(shopId, KeyFormula.ID));
+            cluster.runFor(1);
+        }
+
+        assertCommittedInIdOrder(calls);
+    }
+
+    private static void assertCommittedInIdOrder(List<Supplier<CallOutcome<Receipt>>> calls) {
+        for (Supplier<CallOutcome<Receipt>> call : calls) {
+            Receipt receipt = call.get().requireResult().getValue();
+            assertTrue(receipt.transactionId() > receipt.previousTransactionId(), receipt::toString);
+        }
     }
 
     private void fillRows(long minFirstKey, long secondKey) {

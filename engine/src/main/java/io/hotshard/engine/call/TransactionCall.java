@@ -2,6 +2,7 @@ package io.hotshard.engine.call;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.loan.CallGate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,14 @@ public abstract sealed class TransactionCall extends ExecutorCall permits Client
     /** 0 until the execution asks for it. */
     public long transactionId;
 
-    /** Whether the parked call falls back to transactionId if a new ID selects a row that is missing. */
+    /** Whether the next execution gets transactionId, which is reserved or a probe's, instead of a new ID. */
     public boolean keepsTransactionId;
 
-    /** How many consecutive pairs of executions have shown that the ID selects a row in a way that is not linear. */
-    public byte idConfirmationCount;
+    /** How often the shard's counter has reached an ID that the parked call had reserved. */
+    public byte expiredIdCount;
+
+    /** Set until it is the turn of the reserved ID. */
+    public @Nullable CallGate idGate;
 
     /** With the two keys, names a cold row of the home partition that the next execution will probably read. */
     public int hintedTableId = NO_TABLE;

@@ -3,6 +3,7 @@ package io.hotshard.engine.execution;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.TransactionCall;
+import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.KeySpans;
 import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowKeys;
@@ -10,7 +11,7 @@ import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.Clock;
-import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the keys that a call computes from its transaction ID. Each execution takes a new ID, so that IDs follow the commit
  * order. For a key that is linear in the ID, the call therefore borrows an interval with the keys of the next IDs. If the ID
- * selects a borrowed row in any other way, no interval need have the next row. The call then keeps its ID, and uses it
- * whenever an execution with a new one has missed a row.
+ * selects a borrowed row in any other way, no interval need have the next row. The call then borrows the rows of a
+ * future ID from {@link IdReservations}.
  */
 final class IdDependentKeys {
     /** An interval has the keys of at least 2^20 IDs, which a hot shard allocates in several seconds. */
@@ -33,13 +34,12 @@ final class IdDependentKeys {
     /** The keys of the next IDs can all have rows, or lie beyond more rows than an owner scans. */
     private static final int MAX_EXCLUDED_KEY_COUNT = 8;
 
-    /** A random key passes one confirmation with a probability of at most 1/4, and all with at most 2^-40. */
-    private static final int MIN_CONFIRMATION_COUNT = 20;
+    /** Each ID that is the key of a stored row doubles the number of skipped IDs, up to this. */
+    private static final long MAX_SKIPPED_ID_COUNT = 1 << 20;
 
-    /** A slow function continues its confirmations after the next loan, since they could outlast the election timeout. */
-    private static final long MAX_CONFIRMATION_NS = 5_000_000;
+    private static final int NO_INDEX = -1;
 
-    private final Clock clock;
+    private final IdReservations reservations;
     private final ShardMetadata metadata;
     private final FunctionRunner runner;
     private final Transaction transaction;
@@ -51,7 +51,7 @@ final class IdDependentKeys {
 
     IdDependentKeys(
             Clock clock, ShardMetadata metadata, FunctionRunner runner, Transaction transaction, LoanManager loans) {
-        this.clock = clock;
+        this.reservations = new IdReservations(clock, metadata);
         this.metadata = metadata;
         this.runner = runner;
         this.transaction = transaction;
@@ -62,43 +62,51 @@ final class IdDependentKeys {
         return KeySpans.packSpans(isFirstKeyId ? DIRECT_SPAN : 0, isSecondKeyId ? DIRECT_SPAN : 0);
     }
 
-    /** Like {@link FunctionRunner#runFunction}, with a new ID if that misses no row. See {@link #selectKeys} for argumentDecoder. */
-    <C extends TransactionCall> Status runFunction(C call, Predicate<C> argumentDecoder, ByteWriter output) {
-        return call.keepsTransactionId
-                ? runWithNewOrKeptId(call, argumentDecoder, output)
-                : runner.runFunction(call, transaction, output);
-    }
-
-    private <C extends TransactionCall> Status runWithNewOrKeptId(
-            C call, Predicate<C> argumentDecoder, ByteWriter output) {
-        long keptId = call.transactionId;
-        int replyOffset = output.getLength();
-        call.transactionId = 0;
-        Status status = runner.runFunction(call, transaction, output);
-        if (!transaction.getLendableAccesses().hasMissingRows()) {
-            return status;
-        }
-        call.arguments = null;
-        if (!argumentDecoder.test(call)) {
-            return status;
-        }
-        if (call.transactionId != 0) {
-            metadata.releaseId(call.transactionId);
-        }
-        call.transactionId = keptId;
-        output.truncate(replyOffset);
-        return runner.runFunction(call, transaction, output);
+    /** See {@link IdReservations#openDueGates}. */
+    void openDueGates() {
+        reservations.openDueGates();
     }
 
     /**
-     * Returns the keys of call's last execution with their spans. They are valid until the transaction's next use.
+     * Like {@link FunctionRunner#runFunction}, with an ID above all earlier ones. It skips the IDs with which the function would
+     * replace a row of another transaction, such as an imported one. See {@link #selectKeys} for argumentDecoder.
+     */
+    <C extends TransactionCall> Status runFunction(C call, Predicate<C> argumentDecoder, ByteWriter output) {
+        int replyOffset = output.getLength();
+        for (long skipCount = 1; ; skipCount = Math.min(2 * skipCount, MAX_SKIPPED_ID_COUNT)) {
+            if (call.keepsTransactionId) {
+                reservations.checkExpiry(call);
+            }
+            Status status = runner.runFunction(call, transaction, output);
+            if (transaction.getLendableAccesses().hasMissingRows()) {
+                return status;
+            }
+            if (call.keepsTransactionId) {
+                reservations.allocateReservedId(call);
+            }
+            if (status != Status.OK || !transaction.hasReplacedRowOfId()) {
+                return status;
+            }
+            metadata.raiseLastId(metadata.getLastId() + skipCount);
+            output.truncate(replyOffset);
+            if (!argumentDecoder.test(call)) {
+                return Status.INTERRUPTED;
+            }
+        }
+    }
+
+    /**
+     * Returns the keys of call's last execution with their spans, or reserves an ID and returns its keys. They are valid until
+     * the transaction's next use.
      *
      * @param argumentDecoder replaces the arguments that an execution may have changed, and returns false if it cannot
      */
     <C extends TransactionCall> RowKeys selectKeys(C call, Predicate<C> argumentDecoder) {
         RowKeys keys = transaction.getLendableAccesses().getKeys();
-        if (call.transactionId == 0) {
+        if (call.transactionId == 0 || call.keepsTransactionId) {
             return keys;
+        } else if (call.expiredIdCount > 0) {
+            return reserveId(call, argumentDecoder, keys.copyKeys());
         }
         int functionId = call.function.getId();
         RowKeys probedKeys = null;
@@ -112,9 +120,10 @@ final class IdDependentKeys {
         for (int index = 0; index < keys.getKeyCount(); index++) {
             int directSpans = getDirectSpans(
                     keys.getFirstKey(index) == call.transactionId, keys.getSecondKey(index) == call.transactionId);
-            int spans = probedKeys != null && keys.hasSameTableAt(index, probedKeys)
-                    ? computeSpans(keys, probedKeys, index)
-                    : directSpans;
+            int probedIndex = probedKeys == null ? NO_INDEX : findProbedIndex(keys, index, probedKeys);
+            int spans = probedKeys == null || probedIndex == NO_INDEX
+                    ? directSpans
+                    : computeSpans(keys, index, probedKeys, probedIndex);
             if (spans != KeySpans.NONE && !loans.isOwned(keys.getPartitionHash(index))) {
                 keys.setSpans(index, spans);
                 hasInterval = true;
@@ -123,30 +132,44 @@ final class IdDependentKeys {
                 }
             }
         }
-        if (hasInterval && call.getExcludedKeyCount() >= MAX_EXCLUDED_KEY_COUNT) {
-            call.keepsTransactionId = true;
-            removeSpans(keys);
-        } else if (!call.keepsTransactionId
-                && probedKeys != null
-                && hasNonlinearKey(call, argumentDecoder, keys, probedKeys)) {
+        if (probedKeys != null && hasNonlinearKey(call, argumentDecoder, keys, probedKeys)) {
             computingFunctionIds.add(functionId);
-            call.keepsTransactionId = true;
+            return reserveId(call, argumentDecoder, keys);
         }
-        return keys;
+        return hasInterval && call.getExcludedKeyCount() >= MAX_EXCLUDED_KEY_COUNT
+                ? reserveId(call, argumentDecoder, keys.copyKeys())
+                : keys;
     }
 
-    private void removeSpans(RowKeys keys) {
-        for (int index = 0; index < keys.getKeyCount(); index++) {
-            if (!loans.isOwned(keys.getPartitionHash(index))) {
-                keys.setSpans(index, KeySpans.NONE);
+    /** Returns the keys of the reserved ID, or lastKeys if no execution finds them. */
+    private <C extends TransactionCall> RowKeys reserveId(C call, Predicate<C> argumentDecoder, RowKeys lastKeys) {
+        reservations.reserveId(call);
+        return Objects.requireNonNullElse(probeKeys(call, argumentDecoder, 0), lastKeys);
+    }
+
+    /**
+     * Returns the index in probedKeys of the key at index, or NO_INDEX if they have none in its table. The ID can change the order
+     * of accesses, as it does that of a hash set.
+     */
+    private static int findProbedIndex(RowKeys keys, int index, RowKeys probedKeys) {
+        int firstMatchIndex = NO_INDEX;
+        for (int offset = 0; offset < probedKeys.getKeyCount(); offset++) {
+            int probedIndex = (index + offset) % probedKeys.getKeyCount();
+            if (keys.getPartitionHash(index) == probedKeys.getPartitionHash(probedIndex)
+                    && keys.getTableId(index) == probedKeys.getTableId(probedIndex)) {
+                if (isLinearKey(keys, index, probedKeys, probedIndex)) {
+                    return probedIndex;
+                }
+                firstMatchIndex = firstMatchIndex == NO_INDEX ? probedIndex : firstMatchIndex;
             }
         }
+        return firstMatchIndex;
     }
 
-    private static int computeSpans(RowKeys keys, RowKeys probedKeys, int index) {
+    private static int computeSpans(RowKeys keys, int index, RowKeys probedKeys, int probedIndex) {
         return KeySpans.packSpans(
-                computeSpan(probedKeys.getFirstKey(index) - keys.getFirstKey(index)),
-                computeSpan(probedKeys.getSecondKey(index) - keys.getSecondKey(index)));
+                computeSpan(probedKeys.getFirstKey(probedIndex) - keys.getFirstKey(index)),
+                computeSpan(probedKeys.getSecondKey(probedIndex) - keys.getSecondKey(index)));
     }
 
     private static int computeSpan(long keyOffset) {
@@ -157,57 +180,32 @@ final class IdDependentKeys {
         return keyOffset % PROBE_ID_OFFSET == 0;
     }
 
-    /**
-     * A key that also differs between executions with one ID has another cause, such as a new scheduled call or a random
-     * value. A confirmation repeats the executions with both IDs, and finds the same two keys again.
-     */
+    private static boolean isLinearKey(RowKeys keys, int index, RowKeys probedKeys, int probedIndex) {
+        return isLinear(probedKeys.getFirstKey(probedIndex) - keys.getFirstKey(index))
+                && isLinear(probedKeys.getSecondKey(probedIndex) - keys.getSecondKey(index));
+    }
+
+    /** A key that also differs between executions with one ID has another cause, such as a new scheduled call or a random value. */
     private <C extends TransactionCall> boolean hasNonlinearKey(
             C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys probedKeys) {
-        BitSet indexes = new BitSet();
+        RowKeys repeatedKeys = null;
         for (int index = 0; index < keys.getKeyCount(); index++) {
-            indexes.set(index, !isLinearOrOwned(keys, probedKeys, index));
-        }
-        if (indexes.isEmpty() || !retainRepeatedKeys(call, argumentDecoder, 0, keys, indexes)) {
-            return false;
-        }
-        long deadlineNs = clock.getMonotonicNs() + MAX_CONFIRMATION_NS;
-        while (retainRepeatedKeys(call, argumentDecoder, PROBE_ID_OFFSET, probedKeys, indexes)) {
-            if (++call.idConfirmationCount >= MIN_CONFIRMATION_COUNT) {
-                call.idConfirmationCount = 0;
-                return true;
-            }
-            if (clock.getMonotonicNs() >= deadlineNs || !retainRepeatedKeys(call, argumentDecoder, 0, keys, indexes)) {
-                break;
+            if (!isLinearOrOwned(keys, index, probedKeys)) {
+                repeatedKeys = repeatedKeys != null ? repeatedKeys : probeKeys(call, argumentDecoder, 0);
+                if (repeatedKeys == null) {
+                    return false;
+                } else if (repeatedKeys.containsKey(keys.readKey(index, new KeyInterval()))) {
+                    return true;
+                }
             }
         }
         return false;
     }
 
-    /** Executes call again, and clears the indexes whose keys differ from expectedKeys. Returns whether any remains. */
-    private <C extends TransactionCall> boolean retainRepeatedKeys(
-            C call, Predicate<C> argumentDecoder, long idOffset, RowKeys expectedKeys, BitSet indexes) {
-        RowKeys keys = probeKeys(call, argumentDecoder, idOffset);
-        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-            indexes.set(index, keys != null && isRepeatedAt(index, expectedKeys, keys));
-        }
-        if (indexes.isEmpty()) {
-            call.idConfirmationCount = 0;
-        }
-        return !indexes.isEmpty();
-    }
-
-    /** The ID can also decide whether a row is accessed at all. */
-    private static boolean isRepeatedAt(int index, RowKeys expectedKeys, RowKeys keys) {
-        return index < expectedKeys.getKeyCount()
-                ? expectedKeys.hasSameKeyAt(index, keys)
-                : index >= keys.getKeyCount();
-    }
-
-    private boolean isLinearOrOwned(RowKeys keys, RowKeys probedKeys, int index) {
-        return keys.hasSameTableAt(index, probedKeys)
-                && (loans.isOwned(keys.getPartitionHash(index))
-                        || (isLinear(probedKeys.getFirstKey(index) - keys.getFirstKey(index))
-                                && isLinear(probedKeys.getSecondKey(index) - keys.getSecondKey(index))));
+    private boolean isLinearOrOwned(RowKeys keys, int index, RowKeys probedKeys) {
+        int probedIndex = findProbedIndex(keys, index, probedKeys);
+        return probedIndex != NO_INDEX
+                && (loans.isOwned(keys.getPartitionHash(index)) || isLinearKey(keys, index, probedKeys, probedIndex));
     }
 
     /** Returns the keys of a discarded execution whose ID is higher by idOffset, or null if that did not run to its end. */

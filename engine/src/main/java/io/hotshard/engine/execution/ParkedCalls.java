@@ -152,6 +152,7 @@ final class ParkedCalls {
             chargeHeap(call, 0);
             if (call instanceof TransactionCall functionCall) {
                 functionCall.keepsTransactionId = false;
+                functionCall.expiredIdCount = 0;
                 endStarvation(functionCall);
             } else {
                 exportCalls.remove(call);

@@ -84,9 +84,10 @@ final class StarvingCalls {
         return plannedTimes.getFirstTimeMs();
     }
 
-    /** Wakes the calls whose planned time or retry is due, and those that have waited too long for the lock. */
+    /** Wakes the calls whose planned time, reserved ID or retry is due, and those that have waited too long for the lock. */
     void runTimers() {
         plannedTimes.openDueGates(metadata.getTimeMs());
+        idDependentKeys.openDueGates();
         if (retryGate != null && clock.getMonotonicNs() >= retryNs) {
             retryGate.openGate();
             retryGate = null;
@@ -98,11 +99,13 @@ final class StarvingCalls {
 
     /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdDependentKeys#selectKeys}. */
     <C extends TransactionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
+        boolean hadReservedId = call.keepsTransactionId;
         RowKeys keys = idDependentKeys.selectKeys(call, argumentDecoder);
         if (call.transactionId != 0 && !call.keepsTransactionId && !call.isParked()) {
             metadata.releaseId(call.transactionId);
         }
-        if (call.getKeyChangeCount() > 0) {
+        // A newly reserved ID explains why the keys have changed.
+        if (call.getKeyChangeCount() > 0 && call.keepsTransactionId == hadReservedId) {
             keys = keys.copyKeys();
             boolean hasChangedTable = loans.widenChangedKeys(call, keys);
             if (call.getKeyChangeCount() >= MIN_KEY_CHANGE_COUNT) {
@@ -110,7 +113,7 @@ final class StarvingCalls {
                 return;
             }
         }
-        parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, null);
+        parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, IdReservations.findClosedGate(call));
     }
 
     /** The call plans a time only if it would then need a row beyond coveredKeys. */
@@ -138,7 +141,8 @@ final class StarvingCalls {
             parkedCalls.parkCall(call, CallState.AWAITING_ROWS, prediction.keys(), plannedTimes.obtainGate(timeMs));
         } else {
             boolean hasBackoff = starvation.parkedNs < starvation.lockBackoffEndNs;
-            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, hasBackoff ? obtainRetryGate() : null);
+            CallGate gate = hasBackoff ? obtainRetryGate() : IdReservations.findClosedGate(call);
+            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, gate);
         }
     }
 

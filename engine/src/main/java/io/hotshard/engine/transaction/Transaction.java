@@ -57,6 +57,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     /** Whether the write set has come near its limits, and so holds all writes. */
     private boolean bypassesCache;
 
+    private boolean hasReplacedRowOfId;
     private @Nullable CallError decodingFailure;
 
     public Transaction(
@@ -98,6 +99,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         scannedRowCount = 0;
         scheduledCallCount = 0;
         bypassesCache = false;
+        hasReplacedRowOfId = false;
         decodingFailure = null;
     }
 
@@ -113,6 +115,11 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     public LendableAccesses getLendableAccesses() {
         return lendableAccesses;
+    }
+
+    /** Returns whether the execution has put a row that existed before it, although the key is that of its transaction ID. */
+    public boolean hasReplacedRowOfId() {
+        return hasReplacedRowOfId;
     }
 
     /** Returns why a stored row could not be decoded, even if the function caught that, or null. */
@@ -186,6 +193,26 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
             invalidateCacheEntry(entry);
         }
+        long id = getCall().transactionId;
+        if (id != 0
+                && (IdKeys.isKeyOfId(firstKey, id)
+                        || IdKeys.isKeyOfId(secondKey, id)
+                        || IdKeys.isKeyOfId(partitionId, id))) {
+            hasReplacedRowOfId |= hasStoredRow(table, partitionId, firstKey, secondKey);
+        }
+    }
+
+    /** Ignores this execution's writes. A lendable row must have been accessed. */
+    private boolean hasStoredRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        RowAccess access = findAccess(table, partitionId, firstKey, secondKey);
+        if (access == null) {
+            // The put has replaced a cached row.
+            return true;
+        }
+        return access.borrowedRow != null
+                ? access.borrowedRow.getValueLength(access) != RowStore.ABSENT
+                : !access.isMissing
+                        && rows.get(access.partitionHash, access.tableId, firstKey, secondKey, null) != RowStore.ABSENT;
     }
 
     /** The encoding of row is the end of values from offset on. */

@@ -1,0 +1,151 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Key;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.Result;
+import io.hotshard.api.SystemFunctions;
+import io.hotshard.api.SystemFunctions.ConflictPolicy;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The imported rows have the keys of the shard's next IDs, as those of a cluster whose clocks were ahead can. */
+final class ImportedIdTest {
+    enum KeyFormula {
+        ID(id -> id),
+        NEGATED(id -> -id),
+        DESCENDING(id -> Long.MAX_VALUE - id),
+        SCALED(id -> 10 * id + 7);
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final LongUnaryOperator function;
+
+        KeyFormula(LongUnaryOperator function) {
+            this.function = function;
+        }
+    }
+
+    record Payment(@PartitionId long userId, @Key long paymentKey, long cents) {}
+
+    record Order(long shopId, long userId, KeyFormula formula) {}
+
+    record Receipt(long transactionId, Payment payment) {}
+
+    private static final int IMPORTED_ROW_COUNT = 20_000;
+    private static final int ROWS_PER_CALL = 1_000;
+
+    private static final Table<Payment> PAYMENTS = Table.defineLendable(1, "payments", PARTITION, Payment.class);
+
+    private static final TransactionFunction<Order, Receipt> PAY = TransactionFunction.define(
+                    "pay", Order.class, Receipt.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                long id = context.getTransactionId();
+                Payment payment =
+                        new Payment(order.userId(), order.formula().function.applyAsLong(id), 1);
+                context.put(PAYMENTS, payment);
+                return Result.ok(new Receipt(id, payment));
+            });
+
+    private static final TransactionFunction<Payment, Receipt> AMEND = TransactionFunction.define(
+                    "amend", Payment.class, Receipt.class)
+            .homeIn(PARTITION, Payment::userId)
+            .writes((context, payment) -> {
+                long id = context.getTransactionId();
+                context.put(PAYMENTS, payment);
+                return Result.ok(new Receipt(id, payment));
+            });
+
+    @AutoClose
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            1,
+            new CatalogUpdateTest.Version(List.of(PAYMENTS), List.of(PAY, AMEND)),
+            new ClusterOptions(
+                    3, 2, 3, 1, 2, 2, ClusterOptions.createUnreplicated(1).shardOptions()));
+
+    private final Requests requests = cluster.getRequests();
+    private final long shopId = findPartitionId(Scenario.HOME);
+
+    /** An import skips to the clock's counter, so the clocks must stand still for the next IDs to be known. */
+    @BeforeEach
+    void freezeClocks() {
+        cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        cluster.freezeWallTime(cluster.getEvents().getWallTimeMs());
+        cluster.runFor(500);
+        importRows(List.of(new Payment(shopId, 0, 500)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsImportedRowsOfHomePartition(KeyFormula formula) {
+        assertImportedRowsRemain(new Order(shopId, shopId, formula));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsImportedRowsOfOtherShard(KeyFormula formula) {
+        assertImportedRowsRemain(new Order(shopId, findPartitionId(Scenario.OWNER), formula));
+    }
+
+    @Test
+    void skipsNoIdForUpdateOfRowOfEarlierId() {
+        Receipt receipt = callFunction(PAY, new Order(shopId, shopId, KeyFormula.ID));
+        Payment payment = new Payment(shopId, receipt.transactionId(), 2);
+
+        long id = callFunction(AMEND, payment).transactionId();
+
+        // The first call's batch has taken an ID too.
+        assertEquals(receipt.transactionId() + 2, id);
+        assertTrue(requests.exportTable(PAYMENTS).contains(payment));
+    }
+
+    private void assertImportedRowsRemain(Order order) {
+        long firstId = callFunction(PAY, order).transactionId() + 1;
+        for (long id = firstId; id < firstId + IMPORTED_ROW_COUNT; id += ROWS_PER_CALL) {
+            importRows(LongStream.range(id, id + ROWS_PER_CALL)
+                    .map(order.formula().function)
+                    .mapToObj(key -> new Payment(order.userId(), key, 500))
+                    .toList());
+        }
+        Set<Payment> expectedRows = new HashSet<>(requests.exportTable(PAYMENTS));
+
+        for (int index = 0; index < 20; index++) {
+            expectedRows.add(callFunction(PAY, order).payment());
+        }
+
+        requests.exportTable(PAYMENTS).forEach(expectedRows::remove);
+        assertEquals(Set.of(), expectedRows);
+    }
+
+    private void importRows(List<Payment> rows) {
+        cluster.runFor(100);
+        var batch = SystemFunctionsTest.createBatch(PAYMENTS, ConflictPolicy.FAIL, rows);
+        assertEquals(
+                rows.size(),
+                callFunction(SystemFunctions.IMPORT_ROWS, batch).counts().insertedCount());
+    }
+
+    private <A extends Record, V extends Record> V callFunction(TransactionFunction<A, V> function, A arguments) {
+        return requests.executeRequest(function, arguments).requireResult().getValue();
+    }
+
+    private long findPartitionId(int shardId) {
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+}
