@@ -147,9 +147,7 @@ final class ParkedCalls {
     /** Releases the rows of a call that has ended, if it was ever parked. */
     void removeCall(ExecutorCall call) {
         if (call.isParked()) {
-            loans.releaseRows(call);
-            countCall(call, -1);
-            chargeHeap(call, 0);
+            releaseRows(call);
             if (call instanceof TransactionCall functionCall) {
                 functionCall.keepsTransactionId = false;
                 functionCall.expiredIdCount = 0;
@@ -157,6 +155,15 @@ final class ParkedCalls {
             } else {
                 exportCalls.remove(call);
             }
+        }
+    }
+
+    /** Makes the next wait of call start without rows, and with a new timestamp. */
+    void releaseRows(ExecutorCall call) {
+        if (call.isParked()) {
+            loans.releaseRows(call);
+            countCall(call, -1);
+            chargeHeap(call, 0);
         }
     }
 

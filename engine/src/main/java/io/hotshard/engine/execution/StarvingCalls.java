@@ -104,8 +104,11 @@ final class StarvingCalls {
         if (call.transactionId != 0 && !call.keepsTransactionId && !call.isParked()) {
             metadata.releaseId(call.transactionId);
         }
-        // A newly reserved ID explains why the keys have changed.
-        if (call.getKeyChangeCount() > 0 && call.keepsTransactionId == hadReservedId) {
+        if (call.keepsTransactionId && !hadReservedId) {
+            // The call now waits for those with lower IDs. If it stayed older than them, it would not yield the rows that they need.
+            parkedCalls.releaseRows(call);
+        }
+        if (call.getKeyChangeCount() > 0) {
             keys = keys.copyKeys();
             boolean hasChangedTable = loans.widenChangedKeys(call, keys);
             if (call.getKeyChangeCount() >= MIN_KEY_CHANGE_COUNT) {
