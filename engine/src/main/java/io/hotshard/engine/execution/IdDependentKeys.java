@@ -11,6 +11,8 @@ import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.agrona.collections.IntHashSet;
@@ -37,8 +39,15 @@ final class IdDependentKeys {
     /** Each ID that is the key of a stored row doubles the number of skipped IDs, up to this. */
     private static final long MAX_SKIPPED_ID_COUNT = 1 << 20;
 
+    /** A random key passes one confirmation with a probability of about 1/2 or less. A reserved ID would not help its call. */
+    private static final int CONFIRMATION_COUNT = 10;
+
+    /** A slow function gets fewer confirmations, since they could outlast the election timeout. */
+    private static final long MAX_CONFIRMATION_NS = 5_000_000;
+
     private static final int NO_INDEX = -1;
 
+    private final Clock clock;
     private final IdReservations reservations;
     private final ShardMetadata metadata;
     private final FunctionRunner runner;
@@ -51,6 +60,7 @@ final class IdDependentKeys {
 
     IdDependentKeys(
             Clock clock, ShardMetadata metadata, FunctionRunner runner, Transaction transaction, LoanManager loans) {
+        this.clock = clock;
         this.reservations = new IdReservations(clock, metadata);
         this.metadata = metadata;
         this.runner = runner;
@@ -185,21 +195,35 @@ final class IdDependentKeys {
                 && isLinear(probedKeys.getSecondKey(probedIndex) - keys.getSecondKey(index));
     }
 
-    /** A key that also differs between executions with one ID has another cause, such as a new scheduled call or a random value. */
+    /**
+     * A key that also differs between executions with one ID has another cause, such as a new scheduled call or a random
+     * value. The confirmations alternate between the two IDs, and only the first may give the key.
+     */
     private <C extends TransactionCall> boolean hasNonlinearKey(
             C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys probedKeys) {
-        RowKeys repeatedKeys = null;
+        List<KeyInterval> candidates = new ArrayList<>();
         for (int index = 0; index < keys.getKeyCount(); index++) {
             if (!isLinearOrOwned(keys, index, probedKeys)) {
-                repeatedKeys = repeatedKeys != null ? repeatedKeys : probeKeys(call, argumentDecoder, 0);
-                if (repeatedKeys == null) {
-                    return false;
-                } else if (repeatedKeys.containsKey(keys.readKey(index, new KeyInterval()))) {
-                    return true;
-                }
+                candidates.add(keys.readKey(index, new KeyInterval()));
             }
         }
-        return false;
+        if (candidates.isEmpty()) {
+            return false;
+        }
+        long deadlineNs = clock.getMonotonicNs() + MAX_CONFIRMATION_NS;
+        for (int count = 0; count < CONFIRMATION_COUNT && !candidates.isEmpty(); count++) {
+            boolean usesProbeId = count % 2 == 1;
+            RowKeys repeatedKeys = probeKeys(call, argumentDecoder, usesProbeId ? PROBE_ID_OFFSET : 0);
+            if (repeatedKeys == null) {
+                return false;
+            }
+            // With the probe's ID, a candidate must be absent again.
+            candidates.removeIf(key -> repeatedKeys.containsKey(key) == usesProbeId);
+            if (clock.getMonotonicNs() >= deadlineNs) {
+                break;
+            }
+        }
+        return !candidates.isEmpty();
     }
 
     private boolean isLinearOrOwned(RowKeys keys, int index, RowKeys probedKeys) {
