@@ -29,6 +29,9 @@ public abstract sealed class TransactionCall extends ExecutorCall permits Client
     /** How often the shard's counter has reached an ID that the parked call had reserved. */
     public byte expiredIdCount;
 
+    /** How often the new IDs of other calls have caused that. */
+    public byte idGapExponent;
+
     /** Set until it is the turn of the reserved ID. */
     public @Nullable CallGate idGate;
 

@@ -100,8 +100,9 @@ final class CallResumer {
         if (admission.readmitIfStale(call)) {
             return;
         }
-        if (call.isAbandoned(nowNs) && loans.needsLoan(call)) {
-            // Its further loans would delay the calls behind it, although nobody waits for its result.
+        if (call.isAbandoned(nowNs) && (loans.needsLoan(call) || IdReservations.findClosedGate(call) != null)) {
+            // Its further loans, or a commit before the turn of its ID, would delay the calls behind it, although
+            // nobody waits for its result.
             parker.refuseCall(call, "the call timed out while it waited for rows of other shards");
         } else if (tryAcquireRows(call)) {
             admission.continueCall(call);

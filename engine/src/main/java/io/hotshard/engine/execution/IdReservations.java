@@ -21,12 +21,12 @@ final class IdReservations {
     /** The skipped IDs can be this far behind or ahead of that rate. */
     private static final long MAX_BURST_NS = 16_000_000;
 
-    /** The IDs that other calls can take between two reserved ones. It grows eightfold with each expired reservation of a call. */
+    /** The IDs that other calls can take between two reserved ones. It grows eightfold whenever they take more. */
     private static final long MIN_GAP = 128;
 
-    private static final int MAX_GAP_EXPONENT = 5;
+    private static final int MAX_GAP_EXPONENT = 4;
 
-    /** Bounds the wait of later reservations for a call whose owner is slow. It grows fourfold in the same way. */
+    /** Bounds the wait of later reservations for a call whose owner is slow. It grows fourfold with each expiry. */
     private static final long MIN_TIMEOUT_NS = 50_000_000;
 
     private static final int MAX_TIMEOUT_EXPONENT = 3;
@@ -40,6 +40,8 @@ final class IdReservations {
     /** When the rate permits all IDs that have been reserved. */
     private long rateLimitNs;
 
+    private long lastAllocatedId;
+
     IdReservations(Clock clock, ShardMetadata metadata) {
         this.clock = clock;
         this.metadata = metadata;
@@ -49,7 +51,7 @@ final class IdReservations {
     void reserveId(TransactionCall call) {
         long nowNs = clock.getMonotonicNs();
         rateLimitNs = Math.max(rateLimitNs, nowNs - MAX_BURST_NS);
-        long minGap = MIN_GAP << 3 * Math.min(call.expiredIdCount, MAX_GAP_EXPONENT);
+        long minGap = MIN_GAP << 3 * call.idGapExponent;
         long gap = Math.max(minGap, (nowNs - rateLimitNs) / NS_PER_SKIPPED_ID);
         rateLimitNs += gap * NS_PER_SKIPPED_ID;
         long startNs = Math.max(nowNs, rateLimitNs - MAX_BURST_NS);
@@ -69,6 +71,7 @@ final class IdReservations {
     /** Precedes each execution of a call with a reserved ID. It takes a new ID if the counter has reached that one. */
     void checkExpiry(TransactionCall call) {
         if (call.transactionId <= metadata.getLastId()) {
+            openDueGates();
             call.keepsTransactionId = false;
             call.expiredIdCount = (byte) Math.min(call.expiredIdCount + 1, Byte.MAX_VALUE);
         }
@@ -76,7 +79,8 @@ final class IdReservations {
 
     /** Follows an execution with a reserved ID that has missed no row, and so can commit. */
     void allocateReservedId(TransactionCall call) {
-        metadata.raiseLastId(call.transactionId);
+        lastAllocatedId = call.transactionId;
+        metadata.raiseLastId(lastAllocatedId);
         openDueGates();
     }
 
@@ -87,19 +91,22 @@ final class IdReservations {
         long nowNs = clock.getMonotonicNs();
         while (!entries.isEmpty()) {
             Entry entry = entries.getFirst();
-            boolean isCurrent = findClosedGate(entry.call) == entry.gate;
-            boolean isUsable = entry.call.keepsTransactionId
-                    && entry.call.transactionId == entry.id
-                    && entry.id > metadata.getLastId();
+            TransactionCall call = entry.call;
+            boolean isReserved = call.keepsTransactionId && call.transactionId == entry.id;
+            boolean isUsable = isReserved && entry.id > metadata.getLastId();
             if (isUsable && nowNs < entry.startNs) {
                 return;
             }
-            if (isCurrent) {
-                entry.call.idGate = null;
+            if (findClosedGate(call) == entry.gate) {
+                call.idGate = null;
                 entry.gate.openGate();
             }
             if (isUsable && nowNs < entry.deadlineNs) {
                 return;
+            }
+            // A wider gap would not help a call that a higher reserved ID has overtaken.
+            if (isReserved && !isUsable && entry.id > lastAllocatedId) {
+                call.idGapExponent = (byte) Math.min(call.idGapExponent + 1, MAX_GAP_EXPONENT);
             }
             entries.removeFirst();
         }

@@ -151,6 +151,7 @@ final class ParkedCalls {
             if (call instanceof TransactionCall functionCall) {
                 functionCall.keepsTransactionId = false;
                 functionCall.expiredIdCount = 0;
+                functionCall.idGapExponent = 0;
                 endStarvation(functionCall);
             } else {
                 exportCalls.remove(call);

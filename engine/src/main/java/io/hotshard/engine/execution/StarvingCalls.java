@@ -105,7 +105,8 @@ final class StarvingCalls {
             metadata.releaseId(call.transactionId);
         }
         if (call.keepsTransactionId && !hadReservedId) {
-            // The call now waits for those with lower IDs. If it stayed older than them, it would not yield the rows that they need.
+            // The call now waits for those with lower IDs. If it stayed older than them, it would not yield the rows
+            // that they need.
             parkedCalls.releaseRows(call);
         }
         if (call.getKeyChangeCount() > 0) {
