@@ -35,7 +35,9 @@ final class LedgerWorkload implements Workload {
         NEGATED_TIME,
         COUNTER_AND_SHOP,
         /** Most of its keys have rows, which another shop has inserted. */
-        SHOP_COUNTER
+        SHOP_COUNTER,
+        /** Its calls reserve IDs instead of borrowing intervals, so this workload does not draw it. */
+        HASHED_ID
     }
 
     /** lastEntry names the entry to which the shop has added last. */
@@ -108,7 +110,7 @@ final class LedgerWorkload implements Workload {
         this.random = random;
         shopCount = random.nextInt(2, 8);
         acknowledgedUnitCounts = new long[random.nextInt(1, 4)];
-        layouts = random.ints(random.nextInt(1, 4), 0, KeyLayout.values().length)
+        layouts = random.ints(random.nextInt(1, 4), 0, KeyLayout.values().length - 1)
                 .mapToObj(index -> KeyLayout.values()[index])
                 .toList();
     }
@@ -208,6 +210,7 @@ final class LedgerWorkload implements Workload {
                         case SCALED_ID ->
                             new EntryKey(ledgerId, 1024 * transactionId + 8 * order.shopId() - lineNumber, 0);
                         case NEGATED_ID -> new EntryKey(ledgerId, -transactionId, 8 * order.shopId() + lineNumber);
+                        case HASHED_ID -> new EntryKey(ledgerId, Long.reverse(transactionId), order.shopId());
                         case TIME_AND_ID -> new EntryKey(ledgerId, context.getTimeMs(), transactionId);
                         case COARSE_TIME -> new EntryKey(ledgerId, context.getTimeMs() / 4, 0);
                         case NEGATED_TIME ->
