@@ -37,7 +37,9 @@ An 18th rule was not necessary: an early interval after the uncommitted return o
 restored and the second excludes the first one's rows. The code still waits, so that lent intervals overlap only after a loss of data.
 The check of early grants is coarser than the bounds: an interval conflicts with any uncommitted change of its table and partition.
 
-## What remains, and why
+## What remained, and why
+
+Calls no longer keep an ID. They [reserve a future one](../bugs/clocks-and-ids/computed-keys-commit-out-of-order.md), which gives up (4) only for delays without a bound.
 
 Let a call with ID i need the remote row r(i). Assume that (1) IDs increase in commit order, (2) the partition's other calls do not wait for
 this call's owner, (3) a message can take any finite time, and (4) the call eventually commits.

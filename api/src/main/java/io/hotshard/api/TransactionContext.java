@@ -72,8 +72,7 @@ public interface TransactionContext {
 
     /**
      * Returns a positive ID of up to 63 bits that no other transaction of the home partition has. IDs increase in commit
-     * order, also if one is a key of a new lendable row. The exception is a call that hashes its ID into such a key, or selects a
-     * partition or an existing row by it: that call keeps its ID while it waits for the row.
+     * order, with gaps.
      */
     long getTransactionId();
 

@@ -21,6 +21,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The imported rows have the keys of the shard's next IDs, as those of a cluster whose clocks were ahead can. */
 final class ImportedIdTest {
@@ -28,7 +31,8 @@ final class ImportedIdTest {
         ID(id -> id),
         NEGATED(id -> -id),
         DESCENDING(id -> Long.MAX_VALUE - id),
-        SCALED(id -> 10 * id + 7);
+        SCALED(id -> 10 * id + 7),
+        OFFSET(id -> id + 1_000_000_000);
 
         @SuppressWarnings("ImmutableEnumChecker")
         private final LongUnaryOperator function;
@@ -40,6 +44,8 @@ final class ImportedIdTest {
 
     record Payment(@PartitionId long userId, @Key long paymentKey, long cents) {}
 
+    record Ticket(@PartitionId long userId, @Key String code, long cents) {}
+
     record Order(long shopId, long userId, KeyFormula formula) {}
 
     record Receipt(long transactionId, Payment payment) {}
@@ -48,6 +54,17 @@ final class ImportedIdTest {
     private static final int ROWS_PER_CALL = 1_000;
 
     private static final Table<Payment> PAYMENTS = Table.defineLendable(1, "payments", PARTITION, Payment.class);
+
+    private static final Table<Ticket> TICKETS = Table.defineLendable(2, "tickets", PARTITION, Ticket.class);
+
+    private static final TransactionFunction<Order, Ticket> ISSUE = TransactionFunction.define(
+                    "issue", Order.class, Ticket.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                Ticket ticket = new Ticket(order.userId(), "ticket-" + context.getTransactionId(), 1);
+                context.put(TICKETS, ticket);
+                return Result.ok(ticket);
+            });
 
     private static final TransactionFunction<Order, Receipt> PAY = TransactionFunction.define(
                     "pay", Order.class, Receipt.class)
@@ -72,7 +89,7 @@ final class ImportedIdTest {
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(
             1,
-            new CatalogUpdateTest.Version(List.of(PAYMENTS), List.of(PAY, AMEND)),
+            new CatalogUpdateTest.Version(List.of(PAYMENTS, TICKETS), List.of(PAY, AMEND, ISSUE)),
             new ClusterOptions(
                     3, 2, 3, 1, 2, 2, ClusterOptions.createUnreplicated(1).shardOptions()));
 
@@ -85,19 +102,48 @@ final class ImportedIdTest {
         cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
         cluster.freezeWallTime(cluster.getEvents().getWallTimeMs());
         cluster.runFor(500);
-        importRows(List.of(new Payment(shopId, 0, 500)));
+        importRows(PAYMENTS, List.of(new Payment(shopId, 0, 500)));
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OFFSET")
     void keepsImportedRowsOfHomePartition(KeyFormula formula) {
         assertImportedRowsRemain(new Order(shopId, shopId, formula));
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OFFSET")
     void keepsImportedRowsOfOtherShard(KeyFormula formula) {
         assertImportedRowsRemain(new Order(shopId, findPartitionId(Scenario.OWNER), formula));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a key with an offset is not recognized as the ID's",
+            withExceptions = AssertionFailedError.class)
+    void keepsImportedRowsWhoseKeysHaveOffset() {
+        assertImportedRowsRemain(new Order(shopId, shopId, KeyFormula.OFFSET));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Scenario.HOME, Scenario.OWNER})
+    void keepsImportedRowsWithIdInStringKey(int shardId) {
+        Order order = new Order(shopId, findPartitionId(shardId), KeyFormula.ID);
+        long firstId = callFunction(PAY, order).transactionId() + 1;
+        // A call with a reserved ID skips up to 32,000 IDs.
+        for (long id = firstId; id < firstId + 2 * IMPORTED_ROW_COUNT; id += ROWS_PER_CALL) {
+            importRows(
+                    TICKETS,
+                    LongStream.range(id, id + ROWS_PER_CALL)
+                            .mapToObj(key -> new Ticket(order.userId(), "ticket-" + key, 500))
+                            .toList());
+        }
+
+        for (int index = 0; index < 20; index++) {
+            callFunction(ISSUE, order);
+        }
+
+        assertEquals(2 * IMPORTED_ROW_COUNT + 20, requests.exportTable(TICKETS).size());
     }
 
     @Test
@@ -115,10 +161,12 @@ final class ImportedIdTest {
     private void assertImportedRowsRemain(Order order) {
         long firstId = callFunction(PAY, order).transactionId() + 1;
         for (long id = firstId; id < firstId + IMPORTED_ROW_COUNT; id += ROWS_PER_CALL) {
-            importRows(LongStream.range(id, id + ROWS_PER_CALL)
-                    .map(order.formula().function)
-                    .mapToObj(key -> new Payment(order.userId(), key, 500))
-                    .toList());
+            importRows(
+                    PAYMENTS,
+                    LongStream.range(id, id + ROWS_PER_CALL)
+                            .map(order.formula().function)
+                            .mapToObj(key -> new Payment(order.userId(), key, 500))
+                            .toList());
         }
         Set<Payment> expectedRows = new HashSet<>(requests.exportTable(PAYMENTS));
 
@@ -130,9 +178,9 @@ final class ImportedIdTest {
         assertEquals(Set.of(), expectedRows);
     }
 
-    private void importRows(List<Payment> rows) {
+    private <R extends Record> void importRows(Table<R> table, List<R> rows) {
         cluster.runFor(100);
-        var batch = SystemFunctionsTest.createBatch(PAYMENTS, ConflictPolicy.FAIL, rows);
+        var batch = SystemFunctionsTest.createBatch(table, ConflictPolicy.FAIL, rows);
         assertEquals(
                 rows.size(),
                 callFunction(SystemFunctions.IMPORT_ROWS, batch).counts().insertedCount());

@@ -1,5 +1,9 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.OriginalKeys;
+import java.nio.charset.StandardCharsets;
+
 /** Recognizes a key that a function has computed from its transaction ID, without another execution. */
 final class IdKeys {
     /** A greater multiple of an ID from a correct clock overflows. */
@@ -13,6 +17,16 @@ final class IdKeys {
      */
     static boolean isKeyOfId(long key, long id) {
         return isMultipleOfId(Math.abs(key), id) || (key > id && isMultipleOfId(Long.MAX_VALUE - key, id));
+    }
+
+    /** Returns whether a string key of the row with value has the decimal digits of id. Its table must store originals. */
+    static boolean hasIdInStringKey(ByteReader value, long id) {
+        return new String(
+                        value.getArray(),
+                        value.getPosition(),
+                        OriginalKeys.measurePrefix(value),
+                        StandardCharsets.ISO_8859_1)
+                .contains(Long.toString(id));
     }
 
     private static boolean isMultipleOfId(long value, long id) {

@@ -194,15 +194,23 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             invalidateCacheEntry(entry);
         }
         long id = getCall().transactionId;
-        if (id != 0
-                && (IdKeys.isKeyOfId(firstKey, id)
-                        || IdKeys.isKeyOfId(secondKey, id)
-                        || IdKeys.isKeyOfId(partitionId, id))) {
-            hasReplacedRowOfId |= hasStoredRow(table, partitionId, firstKey, secondKey);
+        if (id != 0 && !hasReplacedRowOfId) {
+            hasReplacedRowOfId = isStoredRowOfId(table, partitionId, firstKey, secondKey, id);
         }
     }
 
-    /** Ignores this execution's writes. A lendable row must have been accessed. */
+    /** The execution must have put the row. */
+    private boolean isStoredRowOfId(Table<?> table, long partitionId, long firstKey, long secondKey, long id) {
+        if (IdKeys.isKeyOfId(firstKey, id) || IdKeys.isKeyOfId(secondKey, id) || IdKeys.isKeyOfId(partitionId, id)) {
+            return hasStoredRow(table, partitionId, firstKey, secondKey);
+        }
+        return table.getKeyLayout().hasOriginals()
+                && hasStoredRow(table, partitionId, firstKey, secondKey)
+                && IdKeys.hasIdInStringKey(
+                        Objects.requireNonNull(readEncodedRow(table, partitionId, firstKey, secondKey)), id);
+    }
+
+    /** Ignores this execution's writes. */
     private boolean hasStoredRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         RowAccess access = findAccess(table, partitionId, firstKey, secondKey);
         if (access == null) {
