@@ -37,7 +37,7 @@ An 18th rule was not necessary: an early interval after the uncommitted return o
 restored and the second excludes the first one's rows. The code still waits, so that lent intervals overlap only after a loss of data.
 The check of early grants is coarser than the bounds: an interval conflicts with any uncommitted change of its table and partition.
 
-## What remained, and why
+## What remains, and why
 
 Calls no longer keep an ID. They [reserve a future one](../bugs/clocks-and-ids/computed-keys-commit-out-of-order.md), which gives up (4) only for delays without a bound.
 
