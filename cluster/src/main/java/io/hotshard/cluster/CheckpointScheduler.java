@@ -92,7 +92,7 @@ final class CheckpointScheduler {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
             if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
-                ageLimit.poll(nowNs, (long) (disk.getMaxLogAgeMs() / intervalFactor));
+                ageLimit.poll(nowNs, disk.estimateTimeMs(), (long) (disk.getMaxLogAgeMs() / intervalFactor));
             }
         }
         boolean isRunning = store.isCheckpointInProgress()
