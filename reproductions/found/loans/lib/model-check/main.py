@@ -1,5 +1,7 @@
 """Runs core/lib/random-check/main.py, with its arguments, on StoreApplication and StoreChecker.
 
+With workload=Prediction, it runs PredictionApplication and PredictionChecker instead.
+
 With vary_settings=1, each start of a node draws the settings that need a restart, including a warm-up.
 """
 
@@ -36,5 +38,11 @@ class VaryingCluster(cluster.Cluster):
 
 if "vary_settings=1" in sys.argv:
     cluster.Cluster = VaryingCluster
-source = (HARNESS_DIRECTORY / "main.py").read_text().replace("QueueApplication", "StoreApplication").replace("QueueChecker", "StoreChecker")
+workload = dict(pair.split("=") for pair in sys.argv[3:]).get("workload", "Store")
+source = (
+    (HARNESS_DIRECTORY / "main.py")
+    .read_text()
+    .replace("QueueApplication", f"{workload}Application")
+    .replace("QueueChecker", f"{workload}Checker")
+)
 exec(compile(source, HARNESS_DIRECTORY / "main.py", "exec"), {"__file__": __file__, "__name__": "__main__"})
