@@ -51,11 +51,11 @@ final class IdReservations {
     void reserveId(TransactionCall call) {
         long nowNs = clock.getMonotonicNs();
         rateLimitNs = Math.max(rateLimitNs, nowNs - MAX_BURST_NS);
-        long minGap = MIN_GAP << 3 * call.idGapExponent;
+        long minGap = MIN_GAP << (3 * call.idGapExponent);
         long gap = Math.max(minGap, (nowNs - rateLimitNs) / NS_PER_SKIPPED_ID);
         rateLimitNs += gap * NS_PER_SKIPPED_ID;
         long startNs = Math.max(nowNs, rateLimitNs - MAX_BURST_NS);
-        long timeoutNs = MIN_TIMEOUT_NS << 2 * Math.min(call.expiredIdCount, MAX_TIMEOUT_EXPONENT);
+        long timeoutNs = MIN_TIMEOUT_NS << (2 * Math.min(call.expiredIdCount, MAX_TIMEOUT_EXPONENT));
         CallGate gate = new CallGate();
         call.transactionId = Math.max(metadata.getLastId(), entries.isEmpty() ? 0 : entries.getLast().id) + gap;
         call.keepsTransactionId = true;
