@@ -39,6 +39,8 @@ The check of early grants is coarser than the bounds: an interval conflicts with
 
 ## What remains, and why
 
+Calls no longer keep an ID. They [reserve a future one](../bugs/clocks-and-ids/computed-keys-commit-out-of-order.md), which gives up (4) only for delays without a bound.
+
 Let a call with ID i need the remote row r(i). Assume that (1) IDs increase in commit order, (2) the partition's other calls do not wait for
 this call's owner, (3) a message can take any finite time, and (4) the call eventually commits.
 

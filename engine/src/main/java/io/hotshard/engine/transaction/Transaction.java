@@ -57,6 +57,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     /** Whether the write set has come near its limits, and so holds all writes. */
     private boolean bypassesCache;
 
+    private boolean hasReplacedRowOfId;
     private @Nullable CallError decodingFailure;
 
     public Transaction(
@@ -98,6 +99,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         scannedRowCount = 0;
         scheduledCallCount = 0;
         bypassesCache = false;
+        hasReplacedRowOfId = false;
         decodingFailure = null;
     }
 
@@ -113,6 +115,11 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     public LendableAccesses getLendableAccesses() {
         return lendableAccesses;
+    }
+
+    /** Returns whether the execution has put a row that existed before it, although the key is that of its transaction ID. */
+    public boolean hasReplacedRowOfId() {
+        return hasReplacedRowOfId;
     }
 
     /** Returns why this version could not decode or reach a row, even if the function caught that, or null. */
@@ -186,6 +193,34 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
             invalidateCacheEntry(entry);
         }
+        long id = getCall().transactionId;
+        if (id != 0 && !hasReplacedRowOfId) {
+            hasReplacedRowOfId = isStoredRowOfId(table, partitionId, firstKey, secondKey, id);
+        }
+    }
+
+    /** The execution must have put the row. */
+    private boolean isStoredRowOfId(Table<?> table, long partitionId, long firstKey, long secondKey, long id) {
+        if (IdKeys.isKeyOfId(firstKey, id) || IdKeys.isKeyOfId(secondKey, id) || IdKeys.isKeyOfId(partitionId, id)) {
+            return hasStoredRow(table, partitionId, firstKey, secondKey);
+        }
+        return table.getKeyLayout().hasOriginals()
+                && hasStoredRow(table, partitionId, firstKey, secondKey)
+                && IdKeys.hasIdInStringKey(
+                        Objects.requireNonNull(readEncodedRow(table, partitionId, firstKey, secondKey)), id);
+    }
+
+    /** Ignores this execution's writes. */
+    private boolean hasStoredRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        RowAccess access = findAccess(table, partitionId, firstKey, secondKey);
+        if (access == null) {
+            // The put has replaced a cached row.
+            return true;
+        }
+        return access.borrowedRow != null
+                ? access.borrowedRow.getValueLength(access) != RowStore.ABSENT
+                : !access.isMissing
+                        && rows.get(access.partitionHash, access.tableId, firstKey, secondKey, null) != RowStore.ABSENT;
     }
 
     /** The encoding of row is the end of values from offset on. */
