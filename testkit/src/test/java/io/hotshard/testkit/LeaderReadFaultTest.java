@@ -5,6 +5,7 @@ import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Scenario.HOME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardReplica;
@@ -62,6 +63,7 @@ final class LeaderReadFaultTest {
         leader.deliverInput(replica -> replica.startMove(range));
         scenario.cluster.runFor(3_000);
 
+        assertNotNull(leader.findStatus(), "the replica is closed");
         assertEquals(openCount, leader.getOpenCount());
         assertNotEquals(leader, scenario.getLeader(HOME));
         assertShardServes();
