@@ -167,11 +167,17 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Access
 
+- [`import` and `delete-partition` logged no token name](bugs/access/actions-without-token-name.md)
 - [A restored node opened a backup session for a revoked token](bugs/access/backup-session-without-leader.md)
+- [`maxClientConnections` refused operators and nodes on the binary port](bugs/access/client-limit-refuses-operators.md)
+- [The next owner of a removed node's address could test guesses of the node secret](bugs/access/guessable-secret-proof.md)
 - [Idle connections without a token made a node close valid ones](bugs/access/incomplete-heads.md)
 - [Incomplete TLS records took memory outside the budget](bugs/access/incomplete-tls-records.md)
 - [A caller without a token stopped a node](bugs/access/input-without-a-token.md)
+- [Calls with large bodies made `deploy` fail](bugs/access/large-calls-refuse-deploy.md)
 - [A revoked token's writes and commands committed](bugs/access/outdated-token-list.md)
+- [A flood of pipelined scrapes failed other scrapes](bugs/access/pipelined-scrapes-fail-other-scrapes.md)
+- [Security procedures failed when interrupted, on a full list, or after an upgrade](bugs/access/procedures-cannot-be-repeated.md)
 - [A revoked admin token disabled a function through a restored node](bugs/access/quarantine-of-revoked-token.md)
 - [A revoked token's queued calls executed after the command had returned](bugs/access/queued-calls-after-revocation.md)
 - [A returning node undid a revocation](bugs/access/returning-node-undoes-revocation.md)
@@ -185,6 +191,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [No alert fired for a shard that the worker had never read](bugs/backup/archive-alert-misses-unread-shard.md)
 - [A restarted worker dated a pause back to the archive's start](bugs/backup/archive-backdates-pause.md)
 - [The archive fell behind with one slow follower](bugs/backup/archive-follows-slow-replica.md)
+- [An idle shard kept other shards' deleted values in the archive](bugs/backup/archive-keeps-deleted-values.md)
 - [The archive listed times that could not be restored](bugs/backup/archive-lists-unrestorable-times.md)
 - [The archive omitted a shard whose ID had once been abandoned](bugs/backup/archive-omits-reused-shard-id.md)
 - [The archive gave up log that a stopped replica had](bugs/backup/archive-skips-retained-log.md)
@@ -197,6 +204,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A backup had the wrong schema or an empty jar part, or failed for a lost jar](bugs/backup/backup-application.md)
 - [A backup contained the images of moved ranges](bugs/backup/backup-contains-images.md)
 - [A backup gave up during a series of faults](bugs/backup/backup-gives-up-under-faults.md)
+- [New backups had expired results with deleted values](bugs/backup/backup-keeps-expired-results.md)
 - [A backup waited for a shard that had been abandoned](bugs/backup/backup-waits-for-abandoned-shard.md)
 - [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
 - [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
@@ -206,10 +214,12 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
 - [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
 - [The manual's `isolate` before a restore was refused](bugs/backup/isolate-before-restore.md)
+- [An outdated directory ended an abandonment](bugs/backup/outdated-directory-ends-abandonment.md)
 - [A backup did not restore into a cluster with the same options](bugs/backup/restore-exceeds-shard-memory.md)
 - [A backup did not fit an equal cluster whose replicas were placed differently](bugs/backup/restore-ignores-placement.md)
 - [The restore of a cut needed memory for deleted rows](bugs/backup/restore-loads-deleted-rows.md)
 - [Two overlapping restores lost rows](bugs/backup/restore-loads-former-owners.md)
+- [A restore of large rows that had shrunk needed more memory](bugs/backup/restore-of-shrunk-rows.md)
 - [A restore omitted the shards that the controller had added](bugs/backup/restore-omits-added-shards.md)
 - [A restore resumed a paused function](bugs/backup/restore-resumes-paused-function.md)
 - [A restored cut needed more row memory than its cluster had](bugs/backup/restore-splits-full-pages.md)
@@ -218,7 +228,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A sliced restore left a new shard unavailable](bugs/backup/sliced-restore-leaves-shard-loading.md)
 - [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
 - [A worker that could not reach one shard kept its standby waiting](bugs/backup/stalled-archive-worker-blocks-standby.md)
+- [A worker and its standby kept discarding each other's first bases](bugs/backup/standby-discards-first-bases.md)
+- [A throttled store made the latest cut omit archived writes](bugs/backup/throttled-store-shortens-cut.md)
 - [A cluster that a1e7bf5d had restored never served after the upgrade](bugs/backup/upgrade-of-restored-cluster.md)
+- [Results of cluster version 3 were restored into release 0.4.0](bugs/backup/version-3-results-restore-into-version-2.md)
+- [A worker that started beside a stopped spare shard archived no time](bugs/backup/worker-starts-beside-stopped-spare-shard.md)
 
 ### Clients
 
@@ -251,6 +265,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An archive's cut silently ended at a period of wrong clocks](bugs/clocks-and-ids/archive-cut-after-wrong-clocks.md)
 - [A clock step expired recent results below a wrong floor of a1e7bf5d](bugs/clocks-and-ids/clock-step-below-old-floor.md)
 - [A clock step deleted the parts of an upload in progress](bugs/clocks-and-ids/clock-step-deletes-upload.md)
+- [Calls with a key computed from their ID committed out of ID order](bugs/clocks-and-ids/computed-keys-commit-out-of-order.md)
+- [One clock beyond 2248 starved waiting calls](bugs/clocks-and-ids/far-clock-overflows-timestamps.md)
 - [Interval loans kept IDs needlessly, and starved calls that select a row by the time](bugs/clocks-and-ids/interval-loan-regressions.md)
 - [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
 - [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
@@ -264,6 +280,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One wrong clock set a shard's time through an outdated confirmed time](bugs/clocks-and-ids/stale-confirmed-time.md)
 - [A call saw the time from before a suspension](bugs/clocks-and-ids/stale-time-after-suspend.md)
 - [Time went back on a lent row after a stall of its owner](bugs/clocks-and-ids/stall-counts-as-skew.md)
+- [A call saw a time from before its arrival](bugs/clocks-and-ids/time-before-arrival.md)
 - [Transaction IDs did not increase in commit order](bugs/clocks-and-ids/transaction-ids-decrease.md)
 - [A transaction overwrote an imported row](bugs/clocks-and-ids/transaction-overwrites-imported-row.md)
 - [A request ID executed twice after an upgrade with clocks that were behind](bugs/clocks-and-ids/upgrade-with-slow-clocks.md)
@@ -293,6 +310,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A shard that had missed a deploy stored `INVALID_ARGUMENT` for a valid call](bugs/deploy/outdated-shard-stores-invalid-argument.md)
 - [A shard that had missed a deploy stored a nested constructor's refusal of a valid call](bugs/deploy/outdated-shard-stores-nested-refusal.md)
 - [Before cluster version 3, `function pause` failed although the missing node had returned](bugs/deploy/pause-ignores-returned-node.md)
+- [A pause could reuse a lost revision: not reproduced](bugs/deploy/pause-reuses-lost-revision.md)
 - [A call's limits can leave a reflectively loaded class unusable](bugs/deploy/reflective-class-initialization.md)
 - [A retry executed twice during a rolling replacement of `application.jar`](bugs/deploy/replaced-jar-executes-twice.md)
 - [A replaced jar with missing classes was deployed to all nodes](bugs/deploy/replaced-jar-with-missing-classes.md)
@@ -300,6 +318,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A retry executed twice after two restarts with a replaced jar](bugs/deploy/restart-forgets-reopened-jar.md)
 - [After a second restart, a node with a replaced jar was ready while a shard ran the replaced code](bugs/deploy/restart-skips-confirmation.md)
 - [A node with an older disk executed a paused function](bugs/deploy/restored-node-executes-paused-function.md)
+- [`function resume` during a staged rollback resumed the withdrawn version](bugs/deploy/resume-during-staged-rollback.md)
 - [A resume overtook the rollback on returning nodes](bugs/deploy/resume-overtakes-rollback.md)
 - [Retained jars filled the heap, and the nodes could not start again](bugs/deploy/retained-jars-exhaust-heap.md)
 - [A Java client's retry got the refusal of an HTTP attempt](bugs/deploy/retry-inherits-version-limit.md)
@@ -320,6 +339,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The Java feed skipped a page after an `Error` in its decoding](bugs/feed/error-in-decoding-skips-a-page.md)
 - [The order-sync example did not confirm an order that it first saw refunded](bugs/feed/example-skips-refunded-order.md)
 - [`--exit-when-idle` ended before an acknowledged change](bugs/feed/exit-before-an-acknowledged-change.md)
+- [With JsonConverter, a deletion was no tombstone](bugs/feed/kafka-deletion-is-no-tombstone.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
 - [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
 - [A lent row of another table stopped the feed](bugs/feed/loan-of-other-table-stops-the-feed.md)
@@ -346,6 +366,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A deposed leader reported a lost move](bugs/loans/deposed-leader-reports-lost-move.md)
 - [One shard's outage blocked the loans of a healthy owner](bugs/loans/earlier-waiters-block-healthy-owner.md)
 - [The calls for a failed shard disabled the partition lock](bugs/loans/failed-owner-disables-partition-lock.md)
+- [The outages of two borrowers stopped a third one's calls for 3.2 s](bugs/loans/gap-after-two-outages.md)
 - [Calls that borrowed large rows ended each leader in turn](bugs/loans/grants-exhaust-heap.md)
 - [Large loans were retransmitted until their calls timed out](bugs/loans/loan-retransmission-storm.md)
 - [Writes to borrowed rows took their owner far beyond its row memory](bugs/loans/loans-exceed-row-memory.md)
@@ -402,9 +423,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Operations
 
+- [`status --check` passed although a shard lacked acknowledged commits](bugs/operations/check-ignores-missing-commits.md)
 - [One faulty entry of the cluster file failed commands and Java clients](bugs/operations/commands-fail-through-first-node.md)
 - [Commands reached only the first address of a host name](bugs/operations/commands-use-first-address.md)
 - [Commands failed when they were repeated or ran at once](bugs/operations/concurrent-commands.md)
+- [The console showed stale rows, ambiguous numbers and traffic that it had not measured](bugs/operations/console-misleads.md)
 - [The console stayed healthy while its node was paused](bugs/operations/console-misses-own-pause.md)
 - [The console omitted the directory](bugs/operations/console-omits-directory.md)
 - [The console showed unknown figures as 0, and cut off digits](bugs/operations/console-unknown-figures.md)
@@ -415,7 +438,9 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
 - [Two failures in a row erased the hot partition](bugs/operations/hot-partition-forgotten.md)
 - [A hot partition showed no errors during an overload](bugs/operations/hot-partition-omits-refusals.md)
+- [An idle cluster whose disks returned errors was `HEALTHY`](bugs/operations/idle-cluster-with-failing-disks.md)
 - [An idle cluster with hung disks was `HEALTHY`](bugs/operations/idle-cluster-with-hung-disks.md)
+- [`status` called a restart safe while an idle connection was cut](bugs/operations/idle-cut-called-safe.md)
 - [`import` stored 110 of 1,000 rows, and other values than its file had](bugs/operations/import-misreads-tab-separated-files.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
@@ -440,6 +465,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`status` was healthy while a range had no owner](bugs/operations/status-misses-unowned-range.md)
 - [`status` threw a NullPointerException for nodes of the previous release](bugs/operations/status-of-older-release.md)
 - [Under load, the takeover after a cut link lost its election](bugs/operations/takeover-loses-under-load.md)
+- [A trailing tab let a quote absorb rows of an import](bugs/operations/trailing-tab-disables-quote-check.md)
 - [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
 - [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
 - [The warm-up stopped its own scratch shard, and waited until its limit](bugs/operations/warm-up-waits-for-stopped-scratch-shard.md)
@@ -489,9 +515,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Requests
 
+- [A request whose `byte[]` home had no record was reported as cancelled](bugs/requests/array-result-without-home-record.md)
 - [A second execution got the argument list that the first had changed](bugs/requests/changed-argument-list.md)
 - [An executed request was reported as cancelled](bugs/requests/changed-array-home.md)
 - [Clients changed values silently](bugs/requests/changed-values.md)
+- [A constant `String` home counted as computed](bugs/requests/constant-string-home.md)
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
 - [The numbered-seats example released seats under another fan ID](bugs/requests/example-releases-seats-of-another-fan.md)
@@ -509,6 +537,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Behind a proxy that repeats requests, an applied call ended with NOT_APPLIED](bugs/requests/proxy-retry-not-applied.md)
 - [A retry executed twice after a deploy that ended a quarantine](bugs/requests/quarantined-constructor-skips-lookup.md)
 - [A deploy that changed a read's home made Java clients time out](bugs/requests/read-home-change.md)
+- [A refund set a negative balance to the largest long](bugs/requests/refund-overflows-negative-balance.md)
 - [A refund to a deleted wallet was rejected, or made its amounts negative](bugs/requests/refund-to-deleted-wallet.md)
 - [The retry of an applied request was reported as not applied](bugs/requests/refusal-stored-in-old-home.md)
 - [A refused batch reported the cancellation of a committed write as not applied](bugs/requests/refused-batch-with-cancellation.md)
@@ -520,6 +549,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Scheduled calls never ran after a deploy had changed their home](bugs/requests/scheduled-call-stranded-by-home-change.md)
 - [A new section name got SECTION_EXISTS](bugs/requests/section-name-collision.md)
 - [A section name of 100 characters was refused](bugs/requests/section-name-length.md)
+- [One deploy that changed a computed home stored `FUNCTION_FAILED`](bugs/requests/shards-switch-homes-at-different-times.md)
 - [A reused request ID with constructed arguments got the first result](bugs/requests/solved-fingerprint.md)
 - [A stack overflow in a constructor counted as a refusal of the arguments](bugs/requests/stack-overflow-skips-lookup.md)
 - [Old refusals by another cluster failed a Java client's later calls](bugs/requests/stale-refusals.md)
@@ -528,6 +558,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Storage
 
+- [A failed background read stopped a shard with an empty follower](bugs/storage/background-read-stops-shard.md)
 - [A follower whose files were removed dropped its rows if a checkpoint was due](bugs/storage/checkpoint-after-removed-files.md)
 - [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
@@ -541,8 +572,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A leader's failed read for an empty follower stopped the shard](bugs/storage/read-fault-stops-shard.md)
 - [A follower that refused a checkpoint never deleted its expired results](bugs/storage/refused-transfer-gets-no-expiry-floor.md)
 - [A rebuilt replica kept its old files without a report](bugs/storage/renamed-files-unreported.md)
+- [Restarts and reused log files kept deleted values](bugs/storage/restart-and-reuse-keep-deleted-values.md)
+- [Result files kept deleted values](bugs/storage/result-files-keep-deleted-values.md)
 - [An unreadable follower deleted the second copy of acknowledged writes](bugs/storage/unreadable-replica-deletes-second-copy.md)
 - [The warm-up filled the real node's disk](bugs/storage/warm-up-fills-disk.md)
+- [One wrong clock changed how long the log was retained](bugs/storage/wrong-clock-changes-log-retention.md)
 
 ### Tests
 
