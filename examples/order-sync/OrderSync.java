@@ -10,7 +10,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -22,6 +21,7 @@ import java.util.List;
 public final class OrderSync {
     private static final long ADVISORY_LOCK_KEY = 0x6f7264657273L;
     private static final int EXPORT_BATCH_SIZE = 1000;
+    private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final Connection database;
     private final PreparedStatement putOrder;
@@ -30,11 +30,16 @@ public final class OrderSync {
     private boolean hasEarlierOrders;
     private long earlierOrderCount;
 
-    private OrderSync(Connection database, String schema) throws SQLException {
+    private OrderSync(Connection database, String schema) throws SQLException, InterruptedException {
         this.database = database;
         try (Statement statement = database.createStatement()) {
             // A second process waits here. So does a restarted one, until its predecessor's last commit has ended.
-            statement.execute("SELECT pg_advisory_lock(" + ADVISORY_LOCK_KEY + ")");
+            for (int attemptCount = 0; !tryLock(statement); attemptCount++) {
+                if (attemptCount == 0) {
+                    System.err.println("Waiting for another session's advisory lock " + ADVISORY_LOCK_KEY + ".");
+                }
+                Thread.sleep(LOCK_RETRY_INTERVAL);
+            }
             statement.execute(schema);
             ResultSet state = statement.executeQuery("SELECT cursor, has_earlier_orders FROM feed_state");
             state.next();
@@ -55,7 +60,7 @@ public final class OrderSync {
             System.exit(2);
         }
         String jdbcUrl = arguments[2];
-        try (Connection database = DriverManager.getConnection(jdbcUrl);
+        try (Connection database = DatabaseConnections.openConnection(jdbcUrl);
                 HotshardClient client = HotshardClient.connect(ClusterFile.readFile(Path.of(arguments[0])))) {
             OrderSync sync = new OrderSync(database, Files.readString(Path.of(arguments[1])));
             Thread.ofPlatform().daemon().start(new ConfirmationSender(jdbcUrl, URI.create(arguments[3]))::sendForever);
@@ -65,6 +70,11 @@ public final class OrderSync {
             System.out.println("Confirming new orders.");
             sync.followFeed(client);
         }
+    }
+
+    private static boolean tryLock(Statement statement) throws SQLException {
+        ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + ADVISORY_LOCK_KEY + ")");
+        return result.next() && result.getBoolean(1);
     }
 
     /** Marks the orders from before the first start as confirmed. A change does not tell a purchase from a later update. */

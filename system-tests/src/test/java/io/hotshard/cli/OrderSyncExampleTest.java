@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,7 @@ final class OrderSyncExampleTest {
     private final Set<String> acceptedKeys = ConcurrentHashMap.newKeySet();
     private final AtomicInteger mailRequestCount = new AtomicInteger();
     private final AtomicInteger repeatedMailCount = new AtomicInteger();
+    private final AtomicBoolean stallsNextResponse = new AtomicBoolean();
 
     @Test
     void copiesAndConfirmsEachOrderOnceThroughKills() throws Exception {
@@ -124,6 +126,32 @@ final class OrderSyncExampleTest {
         }
     }
 
+    @Test
+    void boundsItsWaitsForAMailResponseAndForACrashedSession() throws Exception {
+        HttpServer mail = startMailService();
+        stallsNextResponse.set(true);
+        try (CommandProcesses processes = new CommandProcesses(directory, Map.of("LC_ALL", "C"));
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"), 1, Transport.PLAINTEXT, Map.of())
+                        .startAllNodes();
+                HotshardClient client = cluster.connectClient()) {
+            String jdbcUrl = PostgresqlServer.startServer(processes, databaseDirectory);
+            createState(
+                    jdbcUrl,
+                    "has_earlier_orders = true;"
+                            + " ALTER TABLE orders ADD keepalive text DEFAULT current_setting('tcp_keepalives_idle')");
+            createEvent(cluster, client);
+            long orderId = purchaseSeat(client, 0);
+
+            processes.startJava(listArguments(jdbcUrl, mail));
+
+            waitForConfirmations(client, jdbcUrl);
+            assertEquals(Set.of("order-" + EVENT_ID + "-" + orderId), acceptedKeys);
+            assertEquals(Set.of("5"), queryRows(jdbcUrl, "SELECT keepalive FROM orders"));
+        } finally {
+            mail.stop(0);
+        }
+    }
+
     private List<String> listArguments(String jdbcUrl, HttpServer mail) {
         return List.of(
                 EXAMPLE.resolve("OrderSync.java").toString(),
@@ -182,6 +210,12 @@ final class OrderSyncExampleTest {
     private HttpServer startMailService() throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    if (stallsNextResponse.getAndSet(false)) {
+                        exchange.getRequestBody().readAllBytes();
+                        exchange.sendResponseHeaders(200, 1);
+                        exchange.getResponseBody().flush();
+                        return;
+                    }
                     boolean isRefused = mailRequestCount.incrementAndGet() % 7 == 0;
                     if (!isRefused
                             && !acceptedKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"))) {
