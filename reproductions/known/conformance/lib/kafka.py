@@ -105,6 +105,8 @@ class Kafka:
             "topic.prefix": "shop",
             "key.converter": STRING_CONVERTER,
             "value.converter": STRING_CONVERTER,
+            "producer.override.max.request.size": "33554432",
+            "producer.override.compression.type": "gzip",
             "exactly.once.support": "required",
             "transaction.boundary": "connector",
             **(overrides or {}),

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class HotshardSourceTask extends SourceTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(HotshardSourceTask.class);
     private static final long RETRY_DELAY_MS = 500;
+    private static final String CURSOR_TOPIC = "cursors";
 
     /** Keeps the stored cursor of tables without changes from expiring. */
     private static final long IDLE_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
@@ -37,6 +39,9 @@ public final class HotshardSourceTask extends SourceTask {
 
     /** Until an offset is stored, a restart takes another snapshot, which would have no tombstones for the delivered rows. */
     private boolean awaitsFirstOffset;
+
+    private boolean hasSentCursor;
+    private volatile boolean hasDroppedCursor;
 
     @Override
     public String version() {
@@ -59,6 +64,10 @@ public final class HotshardSourceTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
+        if (hasDroppedCursor) {
+            throw new ConnectException("a transformation or errors.tolerance has dropped a record of the topic "
+                    + settings.topicPrefix() + "." + CURSOR_TOPIC + ", without which the worker stores no offset");
+        }
         awaitsFirstOffset = awaitsFirstOffset && offsets.readCursor().isEmpty();
         canWriteRecords = canWriteRecords || offsets.canWriteRecords();
         if (awaitsFirstOffset || !canWriteRecords) {
@@ -71,7 +80,10 @@ public final class HotshardSourceTask extends SourceTask {
         } catch (IOException e) {
             LOGGER.warn("Slice {} continues on the next node: {}", settings.formatSlice(), e.toString());
             Thread.sleep(RETRY_DELAY_MS);
-            return List.of();
+            // The other slices wait for the generation in this offset, and need none of this slice's shards.
+            return !hasSentCursor && settings.sliceIndex() == 0 && settings.sliceCount() > 1
+                    ? List.of(createCursorRecord())
+                    : List.of();
         }
         if (page.changes().isEmpty() && System.nanoTime() - cursorTimeNs < IDLE_CURSOR_INTERVAL_NS) {
             return List.of();
@@ -85,13 +97,15 @@ public final class HotshardSourceTask extends SourceTask {
         }
         cursor = page.cursor();
         cursorTimeNs = System.nanoTime();
-        SourceRecord cursorRecord = createRecord("cursors", settings.formatSlice(), cursor);
-        records.add(cursorRecord);
-        TransactionContext transactions = context.transactionContext();
-        if (transactions != null) {
-            transactions.commitTransaction(cursorRecord);
-        }
+        records.add(createCursorRecord());
         return records;
+    }
+
+    @Override
+    public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+        if (metadata == null && record.topic().equals(settings.topicPrefix() + "." + CURSOR_TOPIC)) {
+            hasDroppedCursor = true;
+        }
     }
 
     @Override
@@ -99,6 +113,17 @@ public final class HotshardSourceTask extends SourceTask {
         if (stream != null) {
             stream.close();
         }
+    }
+
+    /** The record ends a transaction. */
+    private SourceRecord createCursorRecord() {
+        hasSentCursor = true;
+        SourceRecord record = createRecord(CURSOR_TOPIC, settings.formatSlice(), cursor);
+        TransactionContext transactions = context.transactionContext();
+        if (transactions != null) {
+            transactions.commitTransaction(record);
+        }
+        return record;
     }
 
     private SourceRecord createChangeRecord(JsonNode change) {

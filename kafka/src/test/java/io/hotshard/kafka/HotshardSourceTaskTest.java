@@ -198,6 +198,48 @@ final class HotshardSourceTaskTest {
         }
     }
 
+    @Test
+    void letsOtherSlicesStartWhileTheFirstIsUnavailable() throws Exception {
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                    String line = request.contains("0/2")
+                            ? "{\"type\":\"ERROR\",\"error\":\"UNAVAILABLE\"}\n"
+                            : "{\"type\":\"CURSOR\",\"cursor\":\"snapshot\"}\n";
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(line.getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
+        node.start();
+        try {
+            writeClusterFile(List.of(getUrl(node)), null);
+            Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+
+            assertEquals(List.of(""), pollSliceOnce("0/2", offsetsByPartition));
+            assertEquals(List.of("snapshot"), pollSliceOnce("1/2", offsetsByPartition));
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void failsOnlyIfTheWorkerDropsACursorRecord() throws Exception {
+        HttpServer node = startNode();
+        try {
+            HotshardSourceTask task = startTask(getUrl(node), null);
+            List<SourceRecord> records = task.poll();
+            task.commitRecord(records.getFirst(), null);
+            task.poll();
+            task.commitRecord(records.getLast(), null);
+
+            assertTrue(assertThrows(ConnectException.class, task::poll)
+                    .getMessage()
+                    .contains("shop.cursors"));
+        } finally {
+            node.stop(0);
+        }
+    }
+
     /** Runs a task for one poll, stores its offsets in offsetsByPartition, and returns the records' values. */
     private List<Object> pollSliceOnce(String slice, Map<Object, Map<String, Object>> offsetsByPartition)
             throws InterruptedException {
