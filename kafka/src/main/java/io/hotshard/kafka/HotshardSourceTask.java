@@ -41,6 +41,7 @@ public final class HotshardSourceTask extends SourceTask {
     private boolean awaitsFirstOffset;
 
     private boolean hasSentCursor;
+    private volatile boolean isTransactionPending;
     private volatile boolean hasDroppedCursor;
 
     @Override
@@ -103,7 +104,18 @@ public final class HotshardSourceTask extends SourceTask {
 
     @Override
     public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
-        if (metadata == null && record.topic().equals(settings.topicPrefix() + "." + CURSOR_TOPIC)) {
+        if (record.topic().equals(settings.topicPrefix() + "." + CURSOR_TOPIC)) {
+            isTransactionPending = false;
+            if (metadata == null) {
+                hasDroppedCursor = true;
+            }
+        }
+    }
+
+    /** If all records of a transaction were dropped, the worker reports none of them to commitRecord. */
+    @Override
+    public void commit() {
+        if (isTransactionPending) {
             hasDroppedCursor = true;
         }
     }
@@ -121,6 +133,7 @@ public final class HotshardSourceTask extends SourceTask {
         SourceRecord record = createRecord(CURSOR_TOPIC, settings.formatSlice(), cursor);
         TransactionContext transactions = context.transactionContext();
         if (transactions != null) {
+            isTransactionPending = true;
             transactions.commitTransaction(record);
         }
         return record;

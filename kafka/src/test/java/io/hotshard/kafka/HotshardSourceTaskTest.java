@@ -13,6 +13,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -27,12 +28,15 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.source.TransactionContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -240,6 +244,29 @@ final class HotshardSourceTaskTest {
         }
     }
 
+    @Test
+    void failsIfATransactionCommitsWithoutItsCursorRecord() throws Exception {
+        HttpServer node = startNode();
+        try {
+            HotshardSourceTask task = startTask(getUrl(node), null);
+            TransactionContext transactions = (TransactionContext) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {TransactionContext.class},
+                    (proxy, method, arguments) -> null);
+            task.initialize(new StoredCursorContext(partition -> storedOffset, transactions));
+            task.commitRecord(
+                    task.poll().getLast(), new RecordMetadata(new TopicPartition("shop.cursors", 0), 0, 0, 0, 0, 0));
+            task.commit();
+            assertEquals(List.of(), task.poll());
+            assertEquals(2, task.poll().size());
+            task.commit();
+
+            assertThrows(ConnectException.class, task::poll);
+        } finally {
+            node.stop(0);
+        }
+    }
+
     /** Runs a task for one poll, stores its offsets in offsetsByPartition, and returns the records' values. */
     private List<Object> pollSliceOnce(String slice, Map<Object, Map<String, Object>> offsetsByPartition)
             throws InterruptedException {
@@ -406,8 +433,13 @@ final class HotshardSourceTaskTest {
         return task;
     }
 
-    private record StoredCursorContext(Function<Object, Map<String, Object>> offsetLookup)
+    private record StoredCursorContext(
+            Function<Object, Map<String, Object>> offsetLookup, TransactionContext transactionContext)
             implements SourceTaskContext, OffsetStorageReader {
+        StoredCursorContext(Function<Object, Map<String, Object>> offsetLookup) {
+            this(offsetLookup, null);
+        }
+
         @Override
         public OffsetStorageReader offsetStorageReader() {
             return this;
