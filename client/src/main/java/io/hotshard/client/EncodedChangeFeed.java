@@ -78,14 +78,14 @@ public final class EncodedChangeFeed implements AutoCloseable {
         return runAfterWait(consumer::hasPage, timeout, consumer::takePage);
     }
 
-    /** Throws UNAVAILABLE if this process has been unable to read any shard for some seconds. */
-    public void requireReadableShard() {
+    /** Throws UNAVAILABLE if {@link ChangeConsumer#hasUnreadableShard}, or if isIdle and {@link ChangeConsumer#isStalled}. */
+    public void requireReadableShards(boolean isIdle) {
         runAfterWait(() -> true, Duration.ZERO, () -> {
-            if (consumer.isStalled()) {
+            if (consumer.hasUnreadableShard() || (isIdle && consumer.isStalled())) {
                 throw new HotshardException(
                         ErrorCode.UNAVAILABLE,
                         Outcome.NOT_APPLIED,
-                        "the change feed can read no shard: " + consumer.describeWait());
+                        "the change feed cannot read all shards: " + consumer.describeWait());
             }
             return this;
         });

@@ -12,6 +12,7 @@ import io.hotshard.storage.log.RetainedLog;
 import io.hotshard.storage.log.SegmentedLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,8 @@ final class DiskMonitor implements TransferAdmission {
     private ChangeRetention retention = ChangeRetention.NONE;
     private LongSupplier wallClock = () -> 0;
     private LongSupplier confirmedClock = () -> Replica.UNKNOWN_TIME;
+
+    private @Nullable OverdueLoanMonitor overdueLoans;
 
     /** The shard's time in the last applied batch, as of the last measurement. */
     private long batchTimeMs;
@@ -101,6 +104,11 @@ final class DiskMonitor implements TransferAdmission {
 
     void setChangeRetention(ChangeRetention newRetention) {
         retention = newRetention;
+    }
+
+    /** Keeps the changes that the feed withholds from expiring. */
+    void monitorLoans(IntSupplier clusterVersion) {
+        overdueLoans = new OverdueLoanMonitor(store, log.getRetainedLog(), clusterVersion);
     }
 
     /** Both return milliseconds. newConfirmedClock is {@link Replica#getConfirmedTimeMs}. */
@@ -255,6 +263,9 @@ final class DiskMonitor implements TransferAdmission {
         } else {
             retained.dateRecoveredSegments(monotonicMs, confirmedTimeMs, batchTimeMs);
             retained.finishDating();
+        }
+        if (overdueLoans != null) {
+            overdueLoans.updatePins(monotonicMs, retention.durationMs());
         }
         retained.releaseExpiredSegments(monotonicMs, retention.durationMs());
     }

@@ -108,6 +108,7 @@ public final class ShardReplica implements AutoCloseable {
         this.disk = new DiskMonitor(
                 shardId, options.minUsableDiskBytes(), log, store, environment.disk(), environment.diskBudget());
         disk.setChangeRetention(options.changeRetention());
+        disk.monitorLoans(environment.clusterVersion());
         this.resources = new ResourceMonitor(shardId, options, store, disk);
         this.context = new EngineContext(
                 nodeId,
@@ -282,11 +283,12 @@ public final class ShardReplica implements AutoCloseable {
         return opened;
     }
 
-    /** Handles a REPLICATION or LOANS frame. */
+    /** Handles a REPLICATION, LOANS or CHANGES frame. */
     public void receivePeerFrame(int senderNodeId, byte[] frame) {
         switch (Frames.getType(frame)) {
             case REPLICATION -> replica.receiveFrame(senderNodeId, frame);
             case LOANS -> engine.receiveLinkFrame(senderNodeId, frame);
+            case CHANGES -> changes.receivePeerFrame(senderNodeId, frame);
             default -> throw new MalformedDataException("a node cannot send a shard type=" + Frames.getType(frame));
         }
     }

@@ -24,7 +24,7 @@ public enum FrameType {
     CONTROL,
     /** {@link RelayFrame}, between two nodes or between a client and a node. */
     RELAY,
-    /** Between an administrator and any replica: a ChangeMessage of the change feed. */
+    /** Between an administrator and any replica: a ChangeMessage of the change feed. Between replicas: a ForwardedLocate. */
     CHANGES,
     /** Tests an idle connection between two nodes. No body. */
     KEEP_ALIVE,

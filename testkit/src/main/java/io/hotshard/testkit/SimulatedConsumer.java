@@ -179,6 +179,10 @@ final class SimulatedConsumer {
         return partialPage != null && partialPage.getLength() > 0;
     }
 
+    boolean hasUnreadableShard() {
+        return Objects.requireNonNull(consumer).hasUnreadableShard();
+    }
+
     String describeWait() {
         return Objects.requireNonNull(consumer).describeWait();
     }

@@ -45,6 +45,32 @@ final class FeedAvailabilityTest {
     }
 
     @Test
+    void readsASnapshotWithoutARouteToTheLeader() {
+        incrementCounter();
+        blockConsumer(test.cluster.getShard(0).findLeader().getNode());
+
+        assertEquals(List.of(ChangeType.SNAPSHOT), readUntilIdle(createConsumer(true)));
+    }
+
+    @Test
+    void reportsOneUnreadableShardAmongReadableOnes() {
+        isolatePartition();
+        SimulatedConsumer consumer = storeCursor();
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        test.cluster.runFor(30_000);
+        assertFalse(consumer.hasUnreadableShard());
+
+        test.getState().getOwner(getHash()).getDataNodeIds().forEach(nodeId -> blockConsumer(nodes.get(nodeId)));
+        test.cluster.runFor(10_000);
+        assertFalse(consumer.hasUnreadableShard());
+        test.cluster.runFor(10_000);
+        assertTrue(consumer.hasUnreadableShard());
+
+        test.cluster.getNetwork().unblockAllLinks();
+        test.waitUntil(() -> !consumer.hasUnreadableShard());
+    }
+
+    @Test
     void readsNothingFromASuspendedShard() {
         incrementCounter();
         SimulatedConsumer consumer = storeCursor();
@@ -143,6 +169,10 @@ final class FeedAvailabilityTest {
     private void isolatePartition() {
         assertEquals("", test.runCommand(new Command.Isolate(RestorableCluster.getPartition(PARTITION_ID))));
         test.waitUntil(() -> test.getState().getOwner(getHash()).dedicated());
+    }
+
+    private void blockConsumer(SimulatedNode node) {
+        test.cluster.getNetwork().blockLink(test.cluster.getClientEndpoints().getLast(), node.getEndpoint());
     }
 
     private void incrementCounter() {

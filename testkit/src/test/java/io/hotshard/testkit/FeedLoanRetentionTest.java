@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ChangeRetention;
+import io.hotshard.cluster.ShardOptions;
 import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
@@ -18,7 +19,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed while a loan outlasts the retention of the entry that granted it. */
 final class FeedLoanRetentionTest {
@@ -34,6 +36,8 @@ final class FeedLoanRetentionTest {
 
     @Test
     void continuesACurrentCursorAndStillKnowsTheLoan() {
+        // During an overdue loan, only the limit on bytes expires files.
+        setRetention(new ChangeRetention(RETENTION_MS, 1));
         SimulatedConsumer stoppedConsumer = startConsumer();
         SimulatedConsumer consumer = startConsumer();
         HeldFrames returns = scenario.network.holdMessages(LoanMessage.Return.class);
@@ -41,11 +45,7 @@ final class FeedLoanRetentionTest {
         readPages(stoppedConsumer, 100);
         stoppedConsumer.stopProcess();
         readUntilLogExpires(consumer);
-        stoppedConsumer.restartProcess(false, false, BUFFER_BYTES);
-        assertEquals(
-                ErrorCode.CURSOR_EXPIRED,
-                assertThrows(HotshardException.class, () -> readPages(stoppedConsumer, 5_000))
-                        .getErrorCode());
+        assertExpired(stoppedConsumer);
 
         consumer.restartProcess(false, false, BUFFER_BYTES);
         scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, 1)).awaitResult();
@@ -61,29 +61,92 @@ final class FeedLoanRetentionTest {
         assertEquals(300, listCommitIds(consumer, neighbor).size());
     }
 
-    @Test
-    @ExpectedToFail(value = "Withheld changes expire with the owner's log", withExceptions = HotshardException.class)
-    void continuesACurrentCursorWithWithheldChanges() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesACurrentCursorWithWithheldChanges(boolean restartsOwner) {
         SimulatedConsumer consumer = startConsumer();
-        HeldFrames returns = scenario.network.holdMessages(LoanMessage.Return.class);
-        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
-        scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, 1)).awaitResult();
+        HeldFrames returns = withholdChanges();
         readUntilLogExpires(consumer);
+        consumer.stopProcess();
+        if (restartsOwner) {
+            restartOwner();
+            scenario.cluster.runFor(2 * RETENTION_MS);
+        }
 
-        consumer.restartProcess(false, false, BUFFER_BYTES);
         returns.releaseFrames();
+        scenario.cluster.runFor(RETENTION_MS / 2);
+        if (restartsOwner) {
+            restartOwner();
+        }
+        consumer.restartProcess(false, false, BUFFER_BYTES);
         readPages(consumer, 5_000);
 
         assertEquals(2, listCommitIds(consumer, counter).size());
     }
 
-    /** Writes neighbor 300 times, which causes checkpoints, and outlasts the retention of the files before them. */
+    @Test
+    void expiresWithheldChangesOneRetentionAfterTheirRelease() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = withholdChanges();
+        readUntilLogExpires(consumer);
+        consumer.stopProcess();
+
+        returns.releaseFrames();
+        scenario.cluster.runFor(2 * RETENTION_MS);
+
+        assertExpired(consumer);
+    }
+
+    @Test
+    void expiresTheChangesThatPrecedeAnOverdueLoan() {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.stopProcess();
+        setRetention(new ChangeRetention(100_000, Long.MAX_VALUE));
+        writeNeighbor(() -> {});
+        scenario.cluster.runFor(70_000);
+
+        withholdChanges();
+        scenario.cluster.runFor(40_000);
+
+        assertExpired(consumer);
+    }
+
+    private HeldFrames withholdChanges() {
+        HeldFrames returns = scenario.network.holdMessages(LoanMessage.Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, 1)).awaitResult();
+        return returns;
+    }
+
+    private void restartOwner() {
+        scenario.getHosts(OWNER).forEach(ReplicaHost::closeReplica);
+        scenario.getHosts(OWNER).forEach(ReplicaHost::openReplica);
+    }
+
+    private void setRetention(ChangeRetention retention) {
+        ShardOptions options = scenario.cluster.getOptions().shardOptions().withChangeRetention(retention);
+        scenario.getHosts(OWNER).forEach(host -> host.deliverInput(replica -> replica.updateOptions(options)));
+    }
+
+    private void assertExpired(SimulatedConsumer consumer) {
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        assertEquals(
+                ErrorCode.CURSOR_EXPIRED,
+                assertThrows(HotshardException.class, () -> readPages(consumer, 5_000))
+                        .getErrorCode());
+    }
+
+    /** Causes checkpoints, and outlasts the retention of the files before them. */
     private void readUntilLogExpires(SimulatedConsumer consumer) {
+        writeNeighbor(() -> readPages(consumer, 10));
+        readPages(consumer, 3 * RETENTION_MS);
+    }
+
+    private void writeNeighbor(Runnable afterWrite) {
         for (int count = 0; count < 300; count++) {
             scenario.sendPaddedCall(INCREMENT, OWNER, List.of(neighbor), 1024).awaitResult();
-            readPages(consumer, 10);
+            afterWrite.run();
         }
-        readPages(consumer, 3 * RETENTION_MS);
     }
 
     private SimulatedConsumer startConsumer() {

@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed of a partition whose rows are lent. A commit is described by the types and keys of its changes. */
 final class FeedLoanScenarioTest extends EarlyGrantScenario {
@@ -216,6 +217,39 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
         readPages(consumer, true);
 
         assertEquals(List.of("PUT 1"), listCommits(consumer, counter));
+    }
+
+    @Test
+    void asksForNoLoanOfAnOmittedTableIfOnlyThatHasWithheldChanges() {
+        SimulatedConsumer consumer = startConsumer();
+        incrementWithoutReturn();
+        sendIncrement(OWNER, receipt).awaitResult();
+        readPages(consumer, false);
+        assertEquals(1, consumer.getCursor().replayStarts().size());
+
+        consumer.omitTable(COUNTERS.getId());
+        scenario.sendCall(Cells.EDIT_CELLS, OWNER, Cells.Operation.INCREMENT.onKey(1))
+                .awaitResult();
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        readPages(consumer, false);
+
+        assertEquals(List.of("PUT 1"), listCommits(consumer, counter));
+        assertFalse(consumer.getCursor().loanTableIds().get(COUNTERS.getId()));
+    }
+
+    @Test
+    @ExpectedToFail("Only the omitted table's loans show which changes are withheld, and they need access to it")
+    void asksForNoLoanOfAnOmittedTableThatWithholdsAnotherTablesChanges() {
+        SimulatedConsumer consumer = startConsumer();
+        incrementWithoutReturn();
+        scenario.sendCall(Cells.EDIT_CELLS, OWNER, Cells.Operation.INCREMENT.onKey(1))
+                .awaitResult();
+        readPages(consumer, false);
+
+        consumer.omitTable(COUNTERS.getId());
+        readPages(consumer, true);
+
+        assertFalse(consumer.getCursor().loanTableIds().get(COUNTERS.getId()));
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeWriter;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -64,6 +65,11 @@ public final class ChangeConsumer {
     /** Longer than an election, which needs no operator's attention. */
     private static final long MIN_STALL_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** If no node can read the shard, the stream of the other shards is interrupted at this interval. */
+    private static final long UNREADABLE_SHARD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final int REPLAY_DURATIONS_PER_TIMEOUT = 5;
+
     private final RateLimitedLog waitLog =
             new RateLimitedLog(LoggerFactory.getLogger(ChangeConsumer.class)::warn, "The change feed waits");
     private final Subscription subscription;
@@ -74,7 +80,10 @@ public final class ChangeConsumer {
     private final UUID clusterId;
     private final Clock clock;
     private final ConnectionPool pool;
-    private final long checkDeadlineNs;
+    private final long creationTimeNs;
+
+    /** When the last page arrived of the replays with which this consumer has started. */
+    private long lastReplayNs;
 
     /** In the order of their last large requests. */
     private final Map<Integer, ShardFeed> shardsById = new LinkedHashMap<>();
@@ -114,23 +123,22 @@ public final class ChangeConsumer {
         this.subscription = subscription;
         this.clusterId = Objects.requireNonNullElse(clusterId, FeedCursor.UNKNOWN_CLUSTER);
         this.clock = clock;
-        this.checkDeadlineNs = clock.getMonotonicNs() + CHECK_TIMEOUT_NS;
+        this.creationTimeNs = clock.getMonotonicNs();
+        this.lastReplayNs = creationTimeNs;
         this.pool = new ConnectionPool(
                 seedAddressesByNodeId, clusterId, token, connector, clock, random, new EventHandler());
         String cursorText = subscription.cursor();
         if (cursorText == null) {
             ShardRange slice = Objects.requireNonNullElse(subscription.slice(), RangeMap.UNASSIGNED.findRange(0));
             addCursor(RangeCursor.createUnlocated(slice, subscription.snapshot()));
-            loanSelection = new ChangeMessage.Locate(0, subscription.tableIds(), slice);
+            loanSelection = new ChangeMessage.Locate(0, subscription.tableIds(), slice, false);
             return;
         }
         FeedCursor cursor = FeedCursor.parseText(cursorText);
         cursor.checkCoverage(subscription);
         startCursor = cursorText;
         loanSelection = new ChangeMessage.Locate(
-                0,
-                cursor.replayStarts().isEmpty() ? subscription.tableIds() : cursor.loanTableIds(),
-                cursor.getSlice());
+                0, cursor.selectLoanTableIds(subscription.tableIds()), cursor.getSlice(), false);
         loadCursor(cursor);
     }
 
@@ -171,7 +179,7 @@ public final class ChangeConsumer {
         return failure != null
                 || (pool.getDirectory() != null
                         && startCursor != null
-                        && (clock.getMonotonicNs() >= checkDeadlineNs
+                        && (clock.getMonotonicNs() >= creationTimeNs + CHECK_TIMEOUT_NS
                                 || shardsById.values().stream().allMatch(ShardFeed::hasAnswered)));
     }
 
@@ -201,6 +209,20 @@ public final class ChangeConsumer {
         bufferedBytes = 0;
         largePages.markPageTaken();
         return page;
+    }
+
+    /**
+     * Returns whether a shard has failed for so long that another node should be tried. That node repeats this consumer's first
+     * replays, so the timeout grows with their duration.
+     */
+    public boolean hasUnreadableShard() {
+        long nowNs = clock.getMonotonicNs();
+        long timeoutNs =
+                Math.max(UNREADABLE_SHARD_TIMEOUT_NS, REPLAY_DURATIONS_PER_TIMEOUT * (lastReplayNs - creationTimeNs));
+        return !hasOversizedPage
+                && shardsById.values().stream()
+                        .anyMatch(
+                                shard -> shard.hasRepeatedFailures() && shard.getFailureStartNs() <= nowNs - timeoutNs);
     }
 
     /** Returns whether every shard with a range has failed for longer than an election. */
@@ -243,7 +265,9 @@ public final class ChangeConsumer {
             failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
         } else {
             cursor.ranges().forEach(this::addCursor);
-            shardsById.values().forEach(shard -> shard.addReplayStarts(cursor.replayStarts()));
+            shardsById
+                    .values()
+                    .forEach(shard -> shard.addReplayStarts(cursor.replayStarts(), cursor.withheldTableIds()));
         }
     }
 
@@ -273,7 +297,9 @@ public final class ChangeConsumer {
     private String formatCursor() {
         List<RangeCursor> cursors = new ArrayList<>(unroutedCursors);
         List<RangeCursor> replayStarts = new ArrayList<>();
+        BitSet withheldTableIds = new BitSet();
         for (ShardFeed shard : shardsById.values()) {
+            withheldTableIds.or(shard.listWithheldTableIds());
             cursors.addAll(shard.assembler.rewindSnapshots(shard.getCursors()));
             replayStarts.addAll(shard.listReplayStarts());
         }
@@ -282,6 +308,7 @@ public final class ChangeConsumer {
                         subscription.tableIds(),
                         RangeCursor.sortByHash(cursors),
                         loanSelection.loanTableIds(),
+                        withheldTableIds,
                         RangeCursor.sortByHash(replayStarts))
                 .formatText();
     }
@@ -409,6 +436,9 @@ public final class ChangeConsumer {
         } else if (reply instanceof ChangeMessage.Page page && exceedsBuffer(shard, page)) {
             shard.recordDroppedPage();
         } else if (reply instanceof ChangeMessage.Page page) {
+            if (shard.isInFirstReplay()) {
+                lastReplayNs = nowNs;
+            }
             byte[] chunk = shard.applyPage(page, this::addCursor, nowNs);
             addChunk(chunk);
             largePages.recordPage(shard.shardId, chunk.length);
@@ -443,7 +473,8 @@ public final class ChangeConsumer {
                 boolean isOwned = part.range().shardId() == shard.shardId;
                 addCursor(isOwned ? part.withPosition(present.logIndex(), present.position()) : part);
                 if (isOwned && present.replayStart() != null) {
-                    shard.addReplayStarts(divideCursor(present.replayStart(), List.of(part.range())));
+                    shard.addReplayStarts(
+                            divideCursor(present.replayStart(), List.of(part.range())), subscription.tableIds());
                 }
             }
         }

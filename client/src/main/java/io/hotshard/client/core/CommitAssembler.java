@@ -10,6 +10,7 @@ import io.hotshard.protocol.feed.LoanUpdate;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SnapshotKey;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ final class CommitAssembler {
 
     private static final class WithheldChanges {
         final long firstCommitId;
+        final BitSet tableIds = new BitSet();
 
         /** Null once they are discarded. */
         @Nullable
@@ -50,6 +52,9 @@ final class CommitAssembler {
     /** The first withheld snapshot row of each partition. */
     private final Map<Long, SnapshotKey> snapshotKeysByHash = new LinkedHashMap<>();
 
+    /** How many partitions have withheld changes of each table. */
+    private final Map<Integer, Integer> partitionCountsByTableId = new HashMap<>();
+
     private OpenLoans loans = new OpenLoans();
     private Map<Long, OversizedCommit> oversizedByHash = new HashMap<>();
     private long withheldBytes;
@@ -57,6 +62,12 @@ final class CommitAssembler {
 
     long getWithheldBytes() {
         return withheldBytes;
+    }
+
+    BitSet listWithheldTableIds() {
+        BitSet tableIds = new BitSet();
+        partitionCountsByTableId.keySet().forEach(tableIds::set);
+        return tableIds;
     }
 
     /** Returns whether {@link #assemblePage} can return null. */
@@ -160,8 +171,13 @@ final class CommitAssembler {
 
     private void withholdChange(ChangeReader change) {
         long hash = change.getPartitionHash();
-        ChangeWriter rows =
-                withheldByHash.computeIfAbsent(hash, unused -> new WithheldChanges(change.getCommitId())).rows;
+        WithheldChanges withheld =
+                withheldByHash.computeIfAbsent(hash, unused -> new WithheldChanges(change.getCommitId()));
+        ChangeWriter rows = withheld.rows;
+        if (!withheld.tableIds.get(change.getTableId())) {
+            withheld.tableIds.set(change.getTableId());
+            partitionCountsByTableId.merge(change.getTableId(), 1, Integer::sum);
+        }
         if (change.getType() == ChangeType.SNAPSHOT) {
             snapshotKeysByHash.putIfAbsent(
                     hash, new SnapshotKey(hash, change.getTableId(), change.getFirstKey(), change.getSecondKey()));
@@ -177,6 +193,9 @@ final class CommitAssembler {
         WithheldChanges withheld = withheldByHash.remove(partitionHash);
         if (withheld != null) {
             snapshotKeysByHash.remove(partitionHash);
+            withheld.tableIds.stream()
+                    .forEach(tableId -> partitionCountsByTableId.computeIfPresent(
+                            tableId, (id, count) -> count == 1 ? null : count - 1));
             withheldBytes -= withheld.getLength();
             discardedCount -= withheld.rows == null ? 1 : 0;
         }

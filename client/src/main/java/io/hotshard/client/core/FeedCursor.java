@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * How far a consumer has read. Its text is URL-safe Base64 of
  *
  * <pre>
- * version:1 clusterId:16 tableIds ranges [loanTableIds replayStarts] checksum:4
+ * version:1 clusterId:16 tableIds ranges [loanTableIds withheldTableIds replayStarts] checksum:4
  * </pre>
  *
  * Without replay starts it has version 1, which release 0.4.0 reads.
@@ -26,6 +26,7 @@ import java.util.zip.CRC32C;
  * @param clusterId UNKNOWN_CLUSTER if the cluster file has none
  * @param ranges cover the consumer's slice, in ascending order
  * @param loanTableIds the tables whose loans have withheld changes, which include those that the consumer has omitted since
+ * @param withheldTableIds includes each table that has withheld changes
  * @param replayStarts earlier positions within ranges, from which the changes that are withheld must be read again
  */
 public record FeedCursor(
@@ -33,6 +34,7 @@ public record FeedCursor(
         BitSet tableIds,
         List<RangeCursor> ranges,
         BitSet loanTableIds,
+        BitSet withheldTableIds,
         List<RangeCursor> replayStarts) {
     static final UUID UNKNOWN_CLUSTER = new UUID(0, 0);
     private static final int VERSION = 1;
@@ -54,6 +56,7 @@ public record FeedCursor(
                     tableIds,
                     RangeCursor.decodeList(reader),
                     version == VERSION ? tableIds : BitSet.valueOf(reader.readSizedBytes()),
+                    version == VERSION ? new BitSet() : BitSet.valueOf(reader.readSizedBytes()),
                     version == VERSION ? List.of() : RangeCursor.decodeList(reader));
             if (computeChecksum(bytes, reader.getPosition()) != reader.readInt() || reader.hasRemaining()) {
                 throw new MalformedDataException("its checksum does not match");
@@ -70,7 +73,7 @@ public record FeedCursor(
                 .map(cursor -> cursor.withSnapshotKey(
                         SnapshotKey.createPartitionStart(cursor.range().firstHash())))
                 .toList();
-        return new FeedCursor(clusterId, tableIds, restarted, loanTableIds, replayStarts);
+        return new FeedCursor(clusterId, tableIds, restarted, loanTableIds, withheldTableIds, replayStarts);
     }
 
     public String formatText() {
@@ -82,10 +85,16 @@ public record FeedCursor(
         RangeCursor.encodeList(ranges, writer);
         if (!replayStarts.isEmpty()) {
             writer.writeSizedBytes(loanTableIds.toByteArray());
+            writer.writeSizedBytes(withheldTableIds.toByteArray());
             RangeCursor.encodeList(replayStarts, writer);
         }
         writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+
+    /** An omitted table's loans matter only to find the withheld changes of selectedTableIds, and need access to that table. */
+    BitSet selectLoanTableIds(BitSet selectedTableIds) {
+        return withheldTableIds.intersects(selectedTableIds) ? loanTableIds : selectedTableIds;
     }
 
     ShardRange getSlice() {

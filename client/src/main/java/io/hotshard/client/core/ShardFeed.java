@@ -9,6 +9,7 @@ import io.hotshard.protocol.feed.ExpiryProof;
 import io.hotshard.protocol.feed.RangeCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class ShardFeed {
     private static final long MIN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 5;
+    private static final int MIN_REPEATED_FAILURE_COUNT = 5;
     private static final long CONNECT_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long EXHAUSTED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -43,6 +45,9 @@ final class ShardFeed {
     /** Each lies within one of cursors, and precedes it. While there are any, only they are read. */
     private List<RangeCursor> replayCursors = List.of();
 
+    /** The tables in which the replay can find withheld changes. */
+    private final BitSet replayedTableIds = new BitSet();
+
     private @Nullable DirectoryCheck directoryCheck;
     private boolean hasLoanUpdates;
 
@@ -50,11 +55,17 @@ final class ShardFeed {
     private long presentIndex = RangeCursor.NO_INDEX;
 
     private boolean hasAnswered;
+    private boolean hasReadChanges;
     private boolean hasMore;
     private boolean followsCostRefusal;
+
+    /** Whether a replica, which can be the leader, has been unreachable since the last Present. */
+    private boolean hasUnreachableReplica;
+
     private @Nullable NodeConnection requestNode;
     private int requestId;
     private int timeoutCount;
+    private long failureCount;
     private long sendTimeNs = Long.MIN_VALUE / 2;
     private long connectDeadlineNs = Long.MAX_VALUE;
     private long failureStartNs = Long.MAX_VALUE;
@@ -103,8 +114,16 @@ final class ShardFeed {
         return range;
     }
 
-    /** Makes the next requests read the ranges of starts again, up to their cursors, to find the changes that those withhold. */
-    void addReplayStarts(List<RangeCursor> starts) {
+    /**
+     * Makes the next requests read the ranges of starts again, up to their cursors, to find the changes that those withhold.
+     *
+     * @param withheldTableIds includes the tables of those changes
+     */
+    void addReplayStarts(List<RangeCursor> starts, BitSet withheldTableIds) {
+        if (replayCursors.isEmpty()) {
+            replayedTableIds.clear();
+        }
+        replayedTableIds.or(withheldTableIds);
         replayCursors = selectReplayStarts(replayCursors, starts);
         hasLoanUpdates |= !replayCursors.isEmpty();
         requestNode = null;
@@ -113,6 +132,15 @@ final class ShardFeed {
     /** Returns the positions from which a replay restores this object's state. */
     List<RangeCursor> listReplayStarts() {
         return selectReplayStarts(assembler.listStartCursors(), replayCursors);
+    }
+
+    /** Returns at least the tables that have withheld changes at the cursors. */
+    BitSet listWithheldTableIds() {
+        BitSet tableIds = assembler.listWithheldTableIds();
+        if (!replayCursors.isEmpty()) {
+            tableIds.or(replayedTableIds);
+        }
+        return tableIds;
     }
 
     /** Returns the first of the candidates for each hash, unless it has reached that hash's cursor. */
@@ -148,6 +176,11 @@ final class ShardFeed {
         return hasMore || !replayCursors.isEmpty();
     }
 
+    /** Returns whether the next page belongs to a replay that precedes all new changes. */
+    boolean isInFirstReplay() {
+        return !replayCursors.isEmpty() && !hasReadChanges;
+    }
+
     boolean isAwaitingReply() {
         return requestNode != null;
     }
@@ -165,6 +198,11 @@ final class ShardFeed {
     /** Returns since when all attempts have failed, or Long.MAX_VALUE. */
     long getFailureStartNs() {
         return cursors.isEmpty() ? Long.MAX_VALUE : failureStartNs;
+    }
+
+    /** A slow reader can delay the attempt that follows a single failure. */
+    boolean hasRepeatedFailures() {
+        return failureCount >= MIN_REPEATED_FAILURE_COUNT;
     }
 
     /** Returns whether the cluster has lost this shard, which the directory lacks. */
@@ -203,12 +241,14 @@ final class ShardFeed {
             sendTimeNs = nowNs;
         } else {
             timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLINGS);
+            hasUnreachableReplica = true;
             recordFailure("nodeId=" + node.getNodeId() + " did not answer in time", nowNs);
         }
     }
 
     void handleDisconnect(NodeConnection node, long nowNs) {
         if (node.equals(requestNode)) {
+            hasUnreachableReplica = true;
             recordFailure("the connection to nodeId=" + node.getNodeId() + " has closed", nowNs);
         }
     }
@@ -236,6 +276,7 @@ final class ShardFeed {
         if (node == null) {
             recordFailure("the directory has no replica", nowNs);
         } else if (!node.isReady()) {
+            hasUnreachableReplica = true;
             recordFailure(
                     "nodeId=" + node.getNodeId() + " is not connected" + pool.describeFailures(List.of(node)), nowNs);
         } else {
@@ -257,7 +298,8 @@ final class ShardFeed {
             boolean pausesSnapshot) {
         if (hasUnlocatedCursor()
                 || (subscription.exitWhenIdle() && hasAnswered && presentIndex == RangeCursor.NO_INDEX)) {
-            return new ChangeMessage.Locate(requestId, selection.loanTableIds(), selection.slice());
+            return new ChangeMessage.Locate(
+                    requestId, selection.loanTableIds(), selection.slice(), hasUnreachableReplica);
         }
         List<ShardRange> replayedRanges =
                 replayCursors.stream().map(RangeCursor::range).toList();
@@ -290,6 +332,7 @@ final class ShardFeed {
 
     void recordPresent(ChangeMessage.Present present) {
         presentIndex = present.logIndex();
+        hasUnreachableReplica = false;
         hasMore = cursors.stream().anyMatch(cursor -> cursor.snapshotKey() != null);
         rotation.selectPreferredReplica();
         recordAnswer();
@@ -304,13 +347,15 @@ final class ShardFeed {
     byte[] applyPage(ChangeMessage.Page page, Consumer<RangeCursor> onHandoff, long nowNs) {
         recordPage(page, nowNs);
         boolean isReplay = !replayCursors.isEmpty();
+        hasReadChanges |= !isReplay;
         boolean canRewind = assembler.hasDiscardedChanges();
         List<RangeCursor> rewoundCursors = canRewind ? assembler.rewindSnapshots(cursors) : List.of();
         List<RangeCursor> replayStarts = canRewind ? listReplayStarts() : List.of();
+        BitSet withheldTableIds = canRewind ? listWithheldTableIds() : replayedTableIds;
         byte[] changes = assembler.assemblePage(getRequestedCursors(), page, isReplay, nowNs);
         if (changes == null) {
             mergeCursors(rewoundCursors);
-            addReplayStarts(replayStarts);
+            addReplayStarts(replayStarts, withheldTableIds);
             return new byte[0];
         }
         List<RangeCursor> ownCursors = page.ranges().stream()
@@ -369,6 +414,7 @@ final class ShardFeed {
     void recordFailure(String reason, long nowNs) {
         requestNode = null;
         lastFailure = reason;
+        failureCount++;
         // A single refusal is usual, since a Locate can go to a follower.
         if (failureStartNs != Long.MAX_VALUE) {
             pool.refreshDirectory(nowNs);
@@ -381,6 +427,7 @@ final class ShardFeed {
         requestNode = null;
         hasAnswered = true;
         timeoutCount = 0;
+        failureCount = 0;
         failureStartNs = Long.MAX_VALUE;
     }
 

@@ -30,8 +30,8 @@ public record LogReader(Replica replica, SegmentedLog log, ReadRetrier retrier) 
     }
 
     /**
-     * Passes onRead about maxBytes of the consecutive entries after afterIndex that are readable now. A concurrent
-     * compaction or admission can shorten the list, even to none. If there is nothing to read, onRead runs before this returns.
+     * Passes onRead about maxBytes of the consecutive entries after afterIndex that are readable now. The end of a
+     * retained file, a concurrent compaction or admission can shorten the list, even to none. If there is nothing to read, onRead runs before this returns.
      */
     public void readEntries(long afterIndex, int maxBytes, ReadAdmission admission, Consumer<List<LogEntry>> onRead) {
         continueRead(afterIndex, getReadableIndex(), maxBytes, admission, new ArrayList<>(), onRead);
@@ -48,6 +48,8 @@ public record LogReader(Replica replica, SegmentedLog log, ReadRetrier retrier) 
             onRead.accept(entries);
             return;
         }
+        // A page's start can become a replay position, which must not be in an older file than the page's loans.
+        boolean isRetained = afterIndex < log.getStartPosition().index();
         Consumer<List<LogEntry>> onPartRead = part -> {
             int remainingBytes = part.isEmpty() ? 0 : maxBytes;
             for (LogEntry entry : part) {
@@ -56,9 +58,10 @@ public record LogReader(Replica replica, SegmentedLog log, ReadRetrier retrier) 
                     remainingBytes -= ENTRY_OVERHEAD_BYTES + entry.payload().length;
                 }
             }
-            continueRead(afterIndex + part.size(), lastIndex, remainingBytes, admission, entries, onRead);
+            continueRead(
+                    afterIndex + part.size(), lastIndex, isRetained ? 0 : remainingBytes, admission, entries, onRead);
         };
-        if (afterIndex >= log.getStartPosition().index()) {
+        if (!isRetained) {
             Runnable retry = () -> continueRead(afterIndex, lastIndex, maxBytes, admission, entries, onRead);
             log.readEntries(
                     afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead, () -> retrier.scheduleRetry(retry));

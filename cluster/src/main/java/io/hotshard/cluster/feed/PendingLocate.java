@@ -2,7 +2,6 @@ package io.hotshard.cluster.feed;
 
 import io.hotshard.engine.LeaderAccess;
 import io.hotshard.engine.ShardEngine;
-import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.history.StoredHistory;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.protocol.CallError;
@@ -11,6 +10,7 @@ import io.hotshard.protocol.feed.RangeCursor;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class PendingLocate {
     private static final long MAX_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** Outlasts a consumer's round of the other replicas. */
-    private static final long EXPIRY_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
+    static final long EXPIRY_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -31,16 +31,23 @@ final class PendingLocate {
 
     private final ChangeSource source;
     private final ShardEngine engine;
-    private final ClientConnection connection;
+    private final Consumer<ChangeMessage> replySender;
+    private final BooleanSupplier isConnected;
     private ChangeMessage.Locate request;
     private @Nullable LoanWait loanWait;
     private boolean isAnswered;
     private long deadlineNs;
 
-    PendingLocate(ChangeSource source, ShardEngine engine, ClientConnection connection, ChangeMessage.Locate request) {
+    PendingLocate(
+            ChangeSource source,
+            ShardEngine engine,
+            Consumer<ChangeMessage> replySender,
+            BooleanSupplier isConnected,
+            ChangeMessage.Locate request) {
         this.source = source;
         this.engine = engine;
-        this.connection = connection;
+        this.replySender = replySender;
+        this.isConnected = isConnected;
         this.request = request;
     }
 
@@ -56,7 +63,7 @@ final class PendingLocate {
 
     /** Returns whether nothing remains to be answered or continued. */
     boolean hasEnded(long nowNs) {
-        return isAnswered && (loanWait == null || nowNs >= deadlineNs + EXPIRY_DELAY_NS || !connection.isWritable());
+        return isAnswered && (loanWait == null || nowNs >= deadlineNs + EXPIRY_DELAY_NS || !isConnected.getAsBoolean());
     }
 
     /** Runs after each batch, and returns when to run again at the latest. */
@@ -113,7 +120,7 @@ final class PendingLocate {
                 end.position(),
                 leader.claims().stream().map(Claim::range).toList(),
                 source.sendsLoanUpdates() && !start.equals(end) ? start : null);
-        leader.afterCommit().accept(() -> connection.sendFrame(present.encodeFrame(source.shardId)));
+        leader.afterCommit().accept(() -> replySender.accept(present));
         isAnswered = true;
         loanWait = null;
         // The open batch now has an action.
@@ -121,7 +128,7 @@ final class PendingLocate {
     }
 
     private long refuseRequest(CallError error) {
-        connection.sendFrame(new ChangeMessage.Failure(request.requestId(), error).encodeFrame(source.shardId));
+        replySender.accept(new ChangeMessage.Failure(request.requestId(), error));
         isAnswered = true;
         return Long.MAX_VALUE;
     }

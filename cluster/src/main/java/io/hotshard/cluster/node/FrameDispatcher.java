@@ -120,7 +120,7 @@ public final class FrameDispatcher implements PeerNetwork {
      */
     public void receivePeerFrame(int senderNodeId, @Nullable ClientConnection source, byte[] frame) {
         switch (Frames.getType(frame)) {
-            case REPLICATION, CONTROL -> router.routePeerFrame(senderNodeId, source, frame);
+            case REPLICATION, CONTROL, CHANGES -> router.routePeerFrame(senderNodeId, source, frame);
             case LOANS -> {
                 relay.recordDirectLinkFrame(senderNodeId, frame);
                 router.routePeerFrame(senderNodeId, source, frame);

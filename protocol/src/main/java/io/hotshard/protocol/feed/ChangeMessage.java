@@ -29,11 +29,16 @@ public sealed interface ChangeMessage {
 
     int requestId();
 
-    /** Asks the leader for the {@link Present}, which waits for the lent rows of these tables in slice. */
-    record Locate(int requestId, BitSet loanTableIds, ShardRange slice) implements ChangeMessage {
+    /**
+     * Asks the leader for the {@link Present}, which waits for the lent rows of these tables in slice.
+     *
+     * @param allowsForwarding whether a follower sends a {@link ForwardedLocate} instead of refusing
+     */
+    record Locate(int requestId, BitSet loanTableIds, ShardRange slice, boolean allowsForwarding)
+            implements ChangeMessage {
         /** Selects all loans. */
         public Locate(int requestId) {
-            this(requestId, createAllTableIds(), RangeMap.UNASSIGNED.findRange(0));
+            this(requestId, createAllTableIds(), RangeMap.UNASSIGNED.findRange(0), false);
         }
     }
 
@@ -166,6 +171,7 @@ public sealed interface ChangeMessage {
             writeHeader(writer, Kind.LOCATE);
             writer.writeSizedBytes(locate.loanTableIds.toByteArray());
             locate.slice.encode(writer);
+            writer.writeBoolean(locate.allowsForwarding);
         }
         return writer.toByteArray();
     }
@@ -182,7 +188,11 @@ public sealed interface ChangeMessage {
         return switch (kind) {
             case LOCATE ->
                 reader.hasRemaining()
-                        ? new Locate(requestId, readTableIds(reader), ShardRange.decode(reader))
+                        ? new Locate(
+                                requestId,
+                                readTableIds(reader),
+                                ShardRange.decode(reader),
+                                reader.hasRemaining() && reader.readBoolean())
                         : new Locate(requestId);
             case PRESENT ->
                 new Present(

@@ -61,10 +61,11 @@ public final class JsonChangeFeed implements AutoCloseable {
     /**
      * Returns only after the last page.
      *
-     * @param failsWhenStalled whether to throw UNAVAILABLE while no shard is readable, so that the reader tries another node
+     * @param failsWhenStalled whether to throw UNAVAILABLE while a shard is unreadable, so that the reader tries another node
      */
     public void writePages(ChangeJsonWriter output, boolean failsWhenStalled) throws IOException, InterruptedException {
         tables.forEach(table -> output.setTable(table, initialHistory));
+        long nextCheckNs = System.nanoTime();
         ChangeConsumer.EncodedPage page;
         do {
             page = feed.readPage(CURSOR_INTERVAL);
@@ -87,8 +88,10 @@ public final class JsonChangeFeed implements AutoCloseable {
             } else {
                 output.writeCursor(page.cursor(), page.isLast());
             }
-            if (failsWhenStalled && page.chunks().isEmpty() && !page.isLast()) {
-                feed.requireReadableShard();
+            boolean isIdle = page.chunks().isEmpty();
+            if (failsWhenStalled && !page.isLast() && (isIdle || System.nanoTime() - nextCheckNs >= 0)) {
+                nextCheckNs = System.nanoTime() + CURSOR_INTERVAL.toNanos();
+                feed.requireReadableShards(isIdle);
             }
         } while (!page.isLast());
     }

@@ -38,6 +38,10 @@ public record ApiResponse(
     private static final Pattern ACCEPTS_GZIP =
             Pattern.compile("(?i)(^|,)\\s*gzip(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))\\s*(;|,|$)");
 
+    /** The second header turns off nginx's buffering. */
+    private static final Map<String, String> STREAM_HEADERS =
+            Map.of("cache-control", "no-store", "x-accel-buffering", "no");
+
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     public ApiResponse(HttpResponseStatus status, String contentType, byte[] body) {
@@ -50,20 +54,18 @@ public record ApiResponse(
 
     static ApiResponse createJsonLines(List<CompletableFuture<byte[]>> lines) {
         return new ApiResponse(
-                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], Map.of(), lines, null, null);
+                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], STREAM_HEADERS, lines, null, null);
     }
 
     public static ApiResponse createJsonStream(BodyProducer lines) {
         StreamedBody body = (context, _, lastChunkWriter) -> BodyStream.startProducer(context, lines, lastChunkWriter);
         return new ApiResponse(
-                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], Map.of(), List.of(), body, null);
+                HttpResponseStatus.OK, JSON_LINES_CONTENT_TYPE, new byte[0], STREAM_HEADERS, List.of(), body, null);
     }
 
-    /** The second header turns off nginx's buffering. */
     static ApiResponse createEventStream(EventStream events) {
-        Map<String, String> headers = Map.of("cache-control", "no-store", "x-accel-buffering", "no");
         return new ApiResponse(
-                HttpResponseStatus.OK, "text/event-stream", new byte[0], headers, List.of(), events, null);
+                HttpResponseStatus.OK, "text/event-stream", new byte[0], STREAM_HEADERS, List.of(), events, null);
     }
 
     boolean isOk() {

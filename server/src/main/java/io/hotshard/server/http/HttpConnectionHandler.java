@@ -94,6 +94,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     /** A watch has no end, so a peer that has gone must not keep it. */
     private boolean isWatching;
 
+    private boolean monitorsPeer;
+
     private @Nullable Future<?> idleTimer;
 
     HttpConnectionHandler(HttpRouter router, HttpAdmission admission) {
@@ -334,6 +336,10 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             context.writeAndFlush(response);
             // A stopping node does not wait for a body that need not end.
             admission.finishRequest();
+            if (!monitorsPeer) {
+                monitorsPeer = true;
+                DeadPeerDetector.monitorChannel(context.channel());
+            }
             producer.startBody(context, responseAccount, lastPart -> writeLastPart(context, lastPart, keepAlive));
             isWatching = producer instanceof EventStream;
             if (isWatching && inputEnded) {

@@ -130,10 +130,36 @@ public final class RetainedLog {
         undatedSegments.clear();
     }
 
-    /** Releases the segments through the last one that was compacted more than durationMs before monotonicMs. */
+    public boolean hasPinnedSegment() {
+        return segmentsByFirstIndex.values().stream().anyMatch(RetainedSegment::isPinned);
+    }
+
+    /** Exempts the segments that were compacted or unpinned since startMs from expiry, also after the next opening. */
+    public void pinSegments(long startMs) {
+        for (RetainedSegment segment : List.copyOf(segmentsByFirstIndex.values())) {
+            long compactionTimeMs = compactionTimesMs.getOrDefault(segment, startMs);
+            if (!segment.isPinned() && compactionTimeMs >= startMs) {
+                renameSegment(segment, segment.withExpiry(segment.timeMs(), true), compactionTimeMs);
+            }
+        }
+    }
+
+    /** Makes each pinned segment expire as if it had been compacted at monotonicMs. */
+    public void unpinSegments(long monotonicMs) {
+        for (RetainedSegment segment : segmentsByFirstIndex.values().stream()
+                .filter(RetainedSegment::isPinned)
+                .toList()) {
+            renameSegment(segment, segment.withExpiry(Math.max(segment.timeMs(), wallTimeMs), false), monotonicMs);
+        }
+    }
+
+    /** Releases the segments through the last one before any pin that was compacted more than durationMs before monotonicMs. */
     public void releaseExpiredSegments(long monotonicMs, long durationMs) {
         long expiredIndex = 0;
         for (RetainedSegment segment : segmentsByFirstIndex.values()) {
+            if (segment.isPinned()) {
+                break;
+            }
             if (monotonicMs - compactionTimesMs.computeIfAbsent(segment, _ -> monotonicMs) > durationMs) {
                 expiredIndex = segment.lastIndex();
             }
@@ -221,6 +247,30 @@ public final class RetainedLog {
         disk.submit(Disk.Queue.BACKGROUND, task, convertingSegments::remove);
     }
 
+    private void renameSegment(RetainedSegment segment, RetainedSegment renamed, long compactionTimeMs) {
+        segmentsByFirstIndex.put(segment.firstIndex(), renamed);
+        compactionTimesMs.remove(segment);
+        undatedSegments.remove(segment);
+        compactionTimesMs.put(renamed, compactionTimeMs);
+        convertingSegments.add(renamed);
+        spareFiles.recordRename(segment.getFileName(), renamed.getFileName());
+        disk.submit(
+                Disk.Queue.BACKGROUND,
+                files -> tryRenameFile(files, segment, renamed.getFileName()),
+                _ -> convertingSegments.remove(renamed));
+    }
+
+    /** Returns false if the file is absent. An operator may delete these files to free space. */
+    private static boolean tryRenameFile(FileSystem files, RetainedSegment segment, String newName) throws IOException {
+        try {
+            files.renameFile(segment.getFileName(), newName);
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+        files.syncDirectory();
+        return true;
+    }
+
     private void addSegment(RetainedSegment segment) {
         segmentsByFirstIndex.put(segment.firstIndex(), segment);
         sizeBytes += segment.sizeBytes();
@@ -234,16 +284,9 @@ public final class RetainedLog {
         renamingBytes += segment.sizeBytes();
         SegmentFile spareFile = new SegmentFile(spareFiles.allocateName().name(), true, segment.sizeBytes());
         spareFiles.recordRename(segment.getFileName(), spareFile.name());
-        Disk.Task<SegmentFile> rename = files -> {
-            try {
-                files.renameFile(segment.getFileName(), spareFile.name());
-            } catch (NoSuchFileException _) {
-                // An operator may delete these files to free space.
-                return new SegmentFile(spareFile.name(), false, 0);
-            }
-            files.syncDirectory();
-            return spareFile;
-        };
+        Disk.Task<SegmentFile> rename = files -> tryRenameFile(files, segment, spareFile.name())
+                ? spareFile
+                : new SegmentFile(spareFile.name(), false, 0);
         disk.submit(Disk.Queue.BACKGROUND, rename, file -> {
             renamingBytes -= segment.sizeBytes();
             if (file.created()) {

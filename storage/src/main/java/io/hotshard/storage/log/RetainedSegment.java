@@ -16,12 +16,18 @@ import org.jspecify.annotations.Nullable;
  * each entry follows its records as a 32-bit integer. So an opening reads none of it, and its entries take no memory.
  *
  * @param endOffset where the records end and the offsets start
- * @param timeMs the shard's time at the compaction, which is at least that of every entry
+ * @param timeMs the shard's time at the compaction or at the end of its pin, which is at least that of every entry
+ * @param isPinned whether it is exempt from expiry, which needs cluster version 3
  */
-record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long timeMs, int sizeBytes) {
+record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long timeMs, int sizeBytes, boolean isPinned) {
+    private static final String PINNED_SUFFIX = "-pinned";
     private static final String NAME_PREFIX = "retained-";
-    private static final Pattern NAME =
-            Pattern.compile(NAME_PREFIX + "([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,10})-([0-9]{1,18})");
+    private static final Pattern NAME = Pattern.compile(
+            NAME_PREFIX + "([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,10})-([0-9]{1,18})(" + PINNED_SUFFIX + ")?");
+
+    RetainedSegment(long firstIndex, long lastIndex, int endOffset, long timeMs, int sizeBytes) {
+        this(firstIndex, lastIndex, endOffset, timeMs, sizeBytes, false);
+    }
 
     static RetainedSegment describeSegment(Segment segment, long timeMs) {
         int entryCount = (int) (segment.getLastIndex() - segment.getFirstIndex() + 1);
@@ -47,12 +53,18 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
                     Long.parseLong(name.group(2)),
                     (int) Long.parseLong(name.group(3)),
                     Long.parseLong(name.group(4)),
-                    (int) file.getSize());
+                    (int) file.getSize(),
+                    name.group(5) != null);
         }
     }
 
     String getFileName() {
-        return NAME_PREFIX + firstIndex + "-" + lastIndex + "-" + endOffset + "-" + timeMs;
+        return NAME_PREFIX + firstIndex + "-" + lastIndex + "-" + endOffset + "-" + timeMs
+                + (isPinned ? PINNED_SUFFIX : "");
+    }
+
+    RetainedSegment withExpiry(long newTimeMs, boolean newIsPinned) {
+        return new RetainedSegment(firstIndex, lastIndex, endOffset, newTimeMs, sizeBytes, newIsPinned);
     }
 
     /** Reads the entry at fromIndex, and as many later ones as fit in maxBytes, if admitsBytes accepts their size. Damage causes an IOException. */

@@ -187,6 +187,35 @@ class RetainedLogTest {
         assertEquals(0, openLog(SEGMENT_BYTES).getRetainedLog().getSizeBytes());
     }
 
+    @Test
+    void keepsPinnedSegmentsAcrossAnOpeningAndRestartsTheirRetention() throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        log.getRetainedLog().releaseExpiredSegments(0, 100);
+        appendEntries(1, 50, 200);
+        compactLog();
+        log.getRetainedLog().releaseExpiredSegments(50, 100);
+        log.getRetainedLog().pinSegments(50);
+        disk.runUntilIdle();
+        files.losePower();
+        log = openLog(SEGMENT_BYTES);
+        RetainedLog retained = log.getRetainedLog();
+
+        retained.dateRecoveredSegments(0, 1000, 7);
+        retained.releaseExpiredSegments(0, 100);
+        assertFalse(retained.containsEntry(50));
+        assertEquals(51, readEntries(51, 1).getFirst().index());
+
+        retained.setEnabled(true, 1000);
+        retained.unpinSegments(0);
+        retained.releaseExpiredSegments(100, 100);
+        disk.runUntilIdle();
+        assertEquals(51, readEntries(51, 1).getFirst().index());
+        assertEquals(1000, openLog(SEGMENT_BYTES).getRetainedLog().getOldestTimeMs());
+        retained.releaseExpiredSegments(101, 100);
+        assertFalse(retained.containsEntry(100));
+    }
+
     private SegmentedLog openLog(int segmentBytes) throws IOException {
         disk = new ManualDisk(files);
         SegmentedLog opened = SegmentedLog.open(disk, segmentBytes, LogScenario.SECRET);

@@ -141,6 +141,14 @@ final class ChangeFeedTest {
     }
 
     @Test
+    void turnsOffTheBufferingOfAProxy() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), null);
+
+        assertEquals(
+                List.of("no"), requestChanges("'tables':['wallets']").headers().allValues("x-accel-buffering"));
+    }
+
+    @Test
     void refusesATableForGoodOnlyIfItHasMissedNoDeploy() throws IOException, InterruptedException {
         startCluster(3, Transport.LOOPBACK, Map.of(), null);
         cluster.stopNode(1);
