@@ -53,12 +53,21 @@ final class ChangeStream implements AutoCloseable {
 
     record Page(List<JsonNode> changes, String cursor) {}
 
+    private static final class OverloadException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        OverloadException(String message) {
+            super(message);
+        }
+    }
+
     private final ConnectorSettings settings;
     private final Path clusterFile;
     private final String clusterId;
     private final NodeRotation nodes;
     private final String token;
     private final @Nullable SSLSocketFactory tlsSockets;
+    private final OverloadTimeout overloadTimeout = new OverloadTimeout();
     private long nextNodeListTimeNs = System.nanoTime();
     private @Nullable HttpURLConnection connection;
     private @Nullable BufferedReader lines;
@@ -90,6 +99,7 @@ final class ChangeStream implements AutoCloseable {
                 switch (line.path("type").asText()) {
                     case "CURSOR" -> {
                         nodes.recordPage();
+                        overloadTimeout.recordPage();
                         refreshNodeList();
                         if (resumeCursor.isEmpty()) {
                             close();
@@ -112,6 +122,13 @@ final class ChangeStream implements AutoCloseable {
             throw new EOFException(nodes.getUrl() + " has ended the stream");
         } catch (IOException e) {
             close();
+            if (overloadTimeout.recordFailure(e instanceof OverloadException, System.nanoTime())) {
+                throw new ConnectException(
+                        "no node has a stream for slice " + settings.formatSlice()
+                                + "; lower hotshard.slice.count, stop other consumers, or list more nodes: "
+                                + e.getMessage(),
+                        e);
+            }
             nodes.selectNextNode();
             rereadClusterFile();
             throw e;
@@ -222,7 +239,7 @@ final class ChangeStream implements AutoCloseable {
         if (FINAL_ERRORS.contains(code) || (REFUSALS.contains(code) && nodes.recordRefusal())) {
             throw new ConnectException(message);
         }
-        return new IOException(message);
+        return code.equals("OVERLOADED") ? new OverloadException(message) : new IOException(message);
     }
 
     private static SSLSocketFactory createTlsSockets(String caCertificate) throws IOException {
