@@ -1,5 +1,5 @@
 import type { NodeSelector } from "./node-selector.js";
-import type { Attempt, Failure, Request, Transport } from "./transport.js";
+import type { Attempt, Failure, PoolName, Request, Transport } from "./transport.js";
 
 /** With fewer requests in progress, a call is sent at once. So a slower cluster gets fewer, larger requests. */
 const MIN_BATCHING_REQUESTS = 4;
@@ -11,6 +11,8 @@ const BATCH_DELAY_MS_PER_REQUEST = 5;
 const MAX_BATCH_CALLS = 64;
 /** A node handles only a few larger bodies at a time. */
 const MAX_BATCH_BYTES = 8 * 1024;
+/** Such a call gets a request of its own. */
+const MIN_LARGE_ARGUMENT_BYTES = MAX_BATCH_BYTES / 8;
 
 export interface RoutedAttempt {
   readonly nodeUrl: string;
@@ -45,39 +47,37 @@ export class Batcher {
   /** A retry joins a batch for one of triedUrls only if that node is selected again. */
   startAttempt(request: Request, signal: AbortSignal, triedUrls: ReadonlySet<string>): RoutedAttempt {
     const { requestId, call } = request;
-    if (call && (this.#openBatch || this.#isBusy())) {
+    const isLarge = call !== undefined && Buffer.byteLength(call.argumentsJson) >= MIN_LARGE_ARGUMENT_BYTES;
+    // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
+    if (call?.argumentsJson.startsWith("{") && !isLarge && (this.#openBatch || this.#isBusy())) {
       const cancelField = call.isCancellation ? '"cancel":true,' : "";
       const idField = call.isPoll ? "" : `"requestId":"${requestId}",`;
       const text = `{"function":${JSON.stringify(call.functionName)},${idField}${cancelField}"arguments":${call.argumentsJson}}`;
-      const byteCount = Buffer.byteLength(text) + 1;
-      // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
-      if (byteCount < MAX_BATCH_BYTES / 8 && call.argumentsJson.startsWith("{")) {
-        const batch = this.#reserveBytes(byteCount, triedUrls);
-        // If one call has made the whole batch invalid, each call's own request shows which.
-        const ending = this.#addCall(batch, text, signal).then((attempt) =>
-          "code" in attempt && isInvalidBatch(attempt)
-            ? this.#resendAlone(batch.nodeUrl, request, signal, attempt)
-            : attempt,
-        );
-        return { nodeUrl: batch.nodeUrl, ending };
-      }
+      const batch = this.#reserveBytes(Buffer.byteLength(text) + 1, triedUrls);
+      // If one call has made the whole batch invalid, each call's own request shows which.
+      const ending = this.#addCall(batch, text, signal).then((attempt) =>
+        "code" in attempt && isInvalidBatch(attempt)
+          ? this.#resendAlone(batch.nodeUrl, request, signal, attempt)
+          : attempt,
+      );
+      return { nodeUrl: batch.nodeUrl, ending };
     }
     const nodeUrl = this.#nodes.selectNode(performance.now(), triedUrls);
-    return { nodeUrl, ending: this.#sendSingleCall(nodeUrl, request, signal) };
+    return { nodeUrl, ending: this.#sendSingleCall(nodeUrl, request, signal, isLarge ? "largeCalls" : "shared") };
   }
 
   async #resendAlone(nodeUrl: string, request: Request, signal: AbortSignal, batchFailure: Failure): Promise<Attempt> {
-    const attempt = await this.#sendSingleCall(nodeUrl, request, signal);
+    const attempt = await this.#sendSingleCall(nodeUrl, request, signal, "shared");
     return "code" in attempt && !attempt.isFinal && batchFailure.outcome === "UNKNOWN"
       ? { ...attempt, outcome: "UNKNOWN" }
       : attempt;
   }
 
-  async #sendSingleCall(nodeUrl: string, request: Request, signal: AbortSignal): Promise<Attempt> {
+  async #sendSingleCall(nodeUrl: string, request: Request, signal: AbortSignal, poolName: PoolName): Promise<Attempt> {
     if (signal.aborted) {
       return { code: "TIMEOUT", outcome: "NOT_APPLIED", detail: "not sent", retryDelayMs: 0 };
     }
-    const attempt = await this.#transport.sendAttempt(nodeUrl, request, this.#isSingleDelivery, signal);
+    const attempt = await this.#transport.sendAttempt(nodeUrl, request, this.#isSingleDelivery, signal, poolName);
     this.#handleRequestEnd();
     return attempt;
   }

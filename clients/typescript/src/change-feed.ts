@@ -1,10 +1,10 @@
 import http from "node:http";
 import https from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
-import { getErrorMessage, HotshardError, type ErrorCode } from "./errors.js";
+import { HotshardError, type ErrorCode } from "./errors.js";
+import { FeedAttempts } from "./feed-attempts.js";
 import { parseJson } from "./json.js";
 import type { NodeSelector } from "./node-selector.js";
-import { computeRetryDelayMs, isRetryable } from "./retry.js";
 import { createUrl, readText } from "./transport.js";
 
 /** A node checks a cursor within 2 s, and then sends a line at least once a second. */
@@ -76,36 +76,23 @@ export async function* readChangeFeed(
   options: ChangeFeedOptions,
 ): AsyncGenerator<ChangePage, void> {
   const signal = AbortSignal.any([context.closeSignal, ...(options.signal ? [options.signal] : [])]);
-  const failedUrls = new Set<string>();
+  const attempts = new FeedAttempts(context.nodes, performance.now() + context.startTimeoutMs);
   let { cursor } = options;
-  let refusal: HotshardError | undefined;
-  let deadlineMs = performance.now() + context.startTimeoutMs;
-  for (let retryIndex = 0; !signal.aborted; retryIndex++) {
-    const nodeUrl = context.nodes.selectNode(performance.now(), failedUrls);
+  while (!signal.aborted) {
+    const nodeUrl = attempts.selectNode(performance.now());
     try {
       for await (const page of readPages(context, nodeUrl, tables, { ...options, cursor, signal })) {
         cursor = page.cursor;
-        deadlineMs = Infinity;
-        retryIndex = 0;
-        failedUrls.clear();
-        refusal = undefined;
+        attempts.recordPage(performance.now());
         signal.throwIfAborted();
         yield page;
       }
       return;
     } catch (error) {
-      if (error instanceof HotshardError && !isRetryable(error.code)) {
-        // A node that is cut off can lack a new token or table.
-        if (error.code !== "UNAUTHENTICATED" && error.code !== "INVALID_ARGUMENT") {
-          throw error;
-        }
-        refusal = error;
+      // The compiler assumes that signal is unchanged since the loop's condition.
+      if (!(signal.aborted as boolean)) {
+        await sleep(attempts.recordFailure(nodeUrl, error, performance.now()));
       }
-      failedUrls.add(nodeUrl);
-      if (performance.now() >= deadlineMs || (refusal && !context.nodes.hasOtherNode(failedUrls))) {
-        throw refusal ?? createError({ error: "UNAVAILABLE", message: `${nodeUrl}: ${getErrorMessage(error)}` });
-      }
-      await sleep(computeRetryDelayMs(error === refusal ? 0 : retryIndex, 0));
     }
   }
   throw createError({ error: "CANCELLED", message: "the client is closed, or the signal is aborted" });

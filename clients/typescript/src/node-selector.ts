@@ -3,6 +3,7 @@ const EXCLUSION_MS = 5000;
 const MIN_OUTAGE_MS = 1000;
 /** Fewer than half of the nodes can exceed this multiple of the mean load. */
 const MAX_LOAD_RATIO = 2;
+const MAX_SPARES_PER_ROUND = 3;
 // A node's cost is its number of requests in progress, or else one of these.
 const BUSY_COST = Number.MAX_SAFE_INTEGER - 5;
 const FAILED_COST = BUSY_COST + 1;
@@ -77,6 +78,23 @@ export class NodeSelector {
       }
     }
     return selectedUrl;
+  }
+
+  /**
+   * Returns the best node outside triedUrls, or undefined. A firewall can hide the spares, and each then delays the
+   * return to the other nodes, so only a few of them are tried.
+   */
+  selectUntriedNode(nowMs: number, triedUrls: ReadonlySet<string>): string | undefined {
+    const selectFrom = (urls: readonly string[]) => {
+      const offset = Math.floor(Math.random() * urls.length);
+      return [...urls.slice(offset), ...urls.slice(0, offset)]
+        .filter((url) => !triedUrls.has(url))
+        .sort(
+          (left, right) => this.#computeCost(left, nowMs, undefined) - this.#computeCost(right, nowMs, undefined),
+        )[0];
+    };
+    const triedSpareCount = this.#spareUrls.filter((url) => triedUrls.has(url)).length;
+    return selectFrom(this.#urls) ?? (triedSpareCount < MAX_SPARES_PER_ROUND ? selectFrom(this.#spareUrls) : undefined);
   }
 
   hasOtherNode(urls: ReadonlySet<string>): boolean {

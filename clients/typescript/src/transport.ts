@@ -56,26 +56,43 @@ export type Attempt = { readonly value: Record<string, unknown> } | Failure;
 type PositionChecker = (attempt: Attempt, position: unknown) => Attempt;
 type AnswerListener = (callIndex: number, attempt: Attempt) => void;
 
+/** Requests can wait for an unavailable shard. Calls that no batch can take would then use up the others' connections. */
+export type PoolName = "shared" | "largeCalls";
+
+interface ConnectionPool {
+  readonly httpAgent: http.Agent;
+  readonly httpsAgent: https.Agent;
+  readonly activeRequests: Set<http.ClientRequest>;
+}
+
 /** Sends attempts, singly or in batches. It uses node:http because fetch cannot tell whether a failed request was sent. */
 export class Transport {
   readonly #authorization: string;
   readonly #attemptTimeoutMs: number;
   readonly #nodes: NodeSelector;
-  readonly #httpAgent: http.Agent;
-  readonly #httpsAgent: https.Agent;
+  readonly #pools: Record<PoolName, ConnectionPool>;
   readonly #positions = new SeenPositions();
-  readonly #activeRequests = new Set<http.ClientRequest>();
 
   constructor(cluster: ClusterConfig, attemptTimeoutMs: number, nodes: NodeSelector) {
     const options = { keepAlive: true, timeout: IDLE_TIMEOUT_MS, maxSockets: MAX_CONNECTIONS_PER_NODE };
     this.#authorization = `Bearer ${cluster.token}`;
     this.#attemptTimeoutMs = attemptTimeoutMs;
     this.#nodes = nodes;
-    this.#httpAgent = new http.Agent(options);
-    this.#httpsAgent = new https.Agent({ ...options, ca: cluster.caCertificate });
+    const createPool = (): ConnectionPool => ({
+      httpAgent: new http.Agent(options),
+      httpsAgent: new https.Agent({ ...options, ca: cluster.caCertificate }),
+      activeRequests: new Set(),
+    });
+    this.#pools = { shared: createPool(), largeCalls: createPool() };
   }
 
-  sendAttempt(nodeUrl: string, request: Request, isSingleDelivery: boolean, signal: AbortSignal): Promise<Attempt> {
+  sendAttempt(
+    nodeUrl: string,
+    request: Request,
+    isSingleDelivery: boolean,
+    signal: AbortSignal,
+    poolName: PoolName,
+  ): Promise<Attempt> {
     const { requestId, call } = request;
     const suffix = call?.isCancellation ? "/cancel" : "";
     const path = call ? `/v1/functions/${encodeURIComponent(call.functionName)}${suffix}` : "/v1/openapi.json";
@@ -86,6 +103,7 @@ export class Transport {
       call?.argumentsJson,
       (response) => readResponse(response, isSingleDelivery),
       signal,
+      this.#pools[poolName],
     );
   }
 
@@ -115,13 +133,14 @@ export class Transport {
     body: string | undefined,
     read: (response: http.IncomingMessage, checkPosition: PositionChecker) => Promise<Attempt>,
     signal?: AbortSignal,
+    pool = this.#pools.shared,
   ): Promise<Attempt> {
     const url = createUrl(nodeUrl, path);
     const usesTls = url.protocol === "https:";
     const sentPositions = this.#positions.formatHeader();
     const checkPosition: PositionChecker = (attempt, position) => this.#checkPosition(attempt, position, sentPositions);
     const outgoing = (usesTls ? https : http).request(url, {
-      agent: usesTls ? this.#httpsAgent : this.#httpAgent,
+      agent: usesTls ? pool.httpsAgent : pool.httpAgent,
       method: body === undefined ? "GET" : "POST",
       headers: {
         authorization: this.#authorization,
@@ -141,7 +160,7 @@ export class Transport {
       };
       const finishAttempt = (attempt: Attempt) => {
         clearTimeout(timer);
-        if (this.#activeRequests.delete(outgoing)) {
+        if (pool.activeRequests.delete(outgoing)) {
           this.#nodes.endRequest(nodeUrl);
         }
         signal?.removeEventListener("abort", handleTimeout);
@@ -182,7 +201,7 @@ export class Transport {
           handleError,
         );
       });
-      this.#activeRequests.add(outgoing);
+      pool.activeRequests.add(outgoing);
       this.#nodes.beginRequest(nodeUrl);
       outgoing.end(body);
     });
@@ -198,15 +217,18 @@ export class Transport {
     return this.#positions.tryRecordEntry(position, sentPositions) ? attempt : UNCHECKED_ANSWER;
   }
 
+  /** Counts only the shared pool. */
   countActiveRequests(): number {
-    return this.#activeRequests.size;
+    return this.#pools.shared.activeRequests.size;
   }
 
   close(): void {
-    // An agent would open new connections for the requests that wait for one.
-    this.#activeRequests.forEach((request) => request.destroy());
-    this.#httpAgent.destroy();
-    this.#httpsAgent.destroy();
+    for (const pool of Object.values(this.#pools)) {
+      // An agent would open new connections for the requests that wait for one.
+      pool.activeRequests.forEach((request) => request.destroy());
+      pool.httpAgent.destroy();
+      pool.httpsAgent.destroy();
+    }
   }
 }
 

@@ -119,6 +119,17 @@ test("fails only the call that makes a batch invalid", async (context) => {
   assert.equal(invalidBatchCount, 1);
 });
 
+test("answers small calls while large ones wait for an unavailable shard", async (context) => {
+  const ignoreLargeCalls: Responder = (response, body) =>
+    JSON.stringify(body).includes("padding") || sendResults(response, body);
+  const client = await startClient(context, [ignoreLargeCalls], { timeoutMs: 600_000, attemptTimeoutMs: 600_000 });
+  for (let index = 0; index < 300; index++) {
+    client.call("f", { padding: "x".repeat(1100) }).catch(() => undefined);
+  }
+
+  assert.deepEqual(await client.call("f", {}, { timeoutMs: 60_000 }), RESULT);
+});
+
 test("a change feed skips the nodes that lack its token", async (context) => {
   let requestCount = 0;
   const refuseTwice: Responder = (response, body) =>
