@@ -47,14 +47,20 @@ which also runs behind the HTTP route) keeps the open loans and the withheld cha
 **Cursors.** A cursor keeps its position L for each range. If a partition is unsettled at L, the cursor also has an earlier **replay position** H, from before the oldest
 unsettled period began. A consumer that starts from it reads from H to L, drops what was released by L, and so rebuilds its memory. The replay is exact: it sees a subset of the
 loans, which includes every loan of a period that lasts until L. The replica checks both positions against its history. The cursor stays small, whatever the number of loans.
-It also keeps the tables whose loans count, since a consumer may omit tables later.
+It also keeps the tables whose loans count, and those with withheld changes, since a consumer may omit tables later. If none of the remaining tables has withheld changes, only their own loans count from then on:
+fewer loans withhold nothing more. Otherwise the replay needs the loans of the omitted tables. Those name partitions, so the token must allow each such table that is lendable. Over HTTP the node replays, and any token for the remaining tables suffices.
 
 **Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second. While a partition has no withheld
-changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays, and expires with them.
+changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays.
+
+**Retention.** Each replica samples its loan records and fences every 10 s, or every quarter of a shorter retention. While one outlasts a sample, it **pins** the retained files from six samples before on, by a suffix of their names, so the pin
+survives a restart. Afterwards it renames them as if they had just been compacted. The limits on bytes still apply. A replica does not know whether the lent partition has changed, which would cost a lookup for each write, so any overdue loan pins.
+A page ends with the retained file that it starts in, so a replay position is never in an older file than its loan's record. Stopping the expiry of all files was rejected: frequent outages would keep deleted values for ever.
 
 **The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.
 Every change that was acknowledged before the request has been released by L, which is what `--exit-when-idle` needs, and a new feed starts between two transactions.
 After 400 ms the leader refuses, and names its borrowers. It keeps one wait for each connection, which the next request continues, and drops it after 30 s without one. A new term or a move restarts the wait.
+A consumer that finds a replica unreachable lets a follower forward the `Locate` (`LocateForwarder`), and the leader keeps one wait for each such connection.
 A running feed continues with the other shards. A new one has no cursor without all of them, so its start fails with that reason.
 
 **Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key. The scan pauses at the limit on withheld bytes,
@@ -65,6 +71,10 @@ which is doubled meanwhile, so that the rows are not discarded and read again.
 **Memory.** While a borrower is down, a busy partition's withheld changes have no bound. Above a limit the consumer discards them. When the partition settles, it replays
 from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A page of the Java, TypeScript or Kafka client has the whole commit, but beyond some megabytes only each row's last change of each type. If the shard fails for 5 s within such a commit,
 the consumer restarts from its last cursor, so that the other shards continue. Lines that are already written cannot be withdrawn, so a JSON stream then ends with `UNAVAILABLE`.
+
+**Why a page needs memory for the changed rows.** Let local calls write R distinct rows of P while one of its rows is lent. Until the return, the owner cannot tell where the borrower's transaction lies among them. The return does not tell it either,
+since it has no timestamp. So no state between the grant and the return is known to be one that P had, and no cursor may fall there. A page is a list that its reader stores atomically with one cursor, so it has at least R changes,
+and it has no more than one of each type for a row. Less memory needs a page that is not a list. JSON lines are that, and `hotshard changes` and HTTP stream them. Kafka's transactions could take a commit in parts too; the connector does not do so.
 
 **Loans that always overlap.** A house wallet is lent again in the batch of its return, and would never settle. Without a clock, no cut through overlapping loans is known to respect
 acknowledgements, so the owner must make a gap. Every 250 ms it samples its lent partitions. If one has not settled 250 ms later, although the sampled loans have returned, the owner lends
@@ -81,6 +91,7 @@ batch withholds nothing. Withheld changes are never merged, so a row that was in
 - Replicas send loan changes only under cluster version 3, and only to a consumer that asks in a trailing field. So a cursor with a replay position, which is format 2, exists only after finalization.
 - A cursor of format 1 has no replay position. It continues without loss or repetition. One from 0.4.0 may already be within a transaction, and the loans that were open at it are unknown, so the rule holds from their return on.
 - A change's `commitId` can depend on whether it is read before or after finalization, and on the consumer's tables. `FeedChecker` accepts two IDs for a change only if the consumer with the later one stored it after finalization, and the other one read the partition's log without loan updates at least through the commit before.
+- Files are pinned, and a `Locate` is forwarded, only under cluster version 3.
 - A Java client of 0.4.0 gets the pages that it got before, but the later `Present`. HTTP, TypeScript and Kafka consumers get the rule from the node.
 
 ## Cost

@@ -10,6 +10,6 @@ kept up restarted from a cursor that was 1 s old, and got `CURSOR_EXPIRED`.
 
 **Cost.** While a loan is older than 500 ms, its owner commits a small batch every 500 ms, with at most 1,000 records a second.
 
-**Limit.** Withheld changes still expire with the log, and so does the start of a fence.
+Withheld changes and fences needed [another fix](withheld-changes-expire.md).
 
 **Test.** `FeedLoanRetentionTest`.

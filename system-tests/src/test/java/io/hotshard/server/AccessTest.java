@@ -32,6 +32,9 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.protocol.feed.ChangeMessage;
+import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.server.access.FrameFilter;
 import io.hotshard.server.access.Scope;
 import io.hotshard.server.access.Token;
@@ -43,12 +46,14 @@ import io.hotshard.server.http.Access;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.Tables;
+import io.hotshard.ticketing.TicketingApplication;
 import io.hotshard.ticketing.TransferFundsRequest;
 import io.hotshard.ticketing.WalletRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -263,6 +268,30 @@ final class AccessTest {
         assertAllowedOnlyTo(() -> createMalformedBulkCall(), "admin");
         assertAllowedOnlyTo(() -> createExport(0, Tables.WALLETS.getId()), "export admin");
         assertAllowedOnlyTo(() -> createExport(0, Tables.ORDERS.getId()), "export admin orders");
+    }
+
+    @Test
+    void deniesTheLoansOfAnOmittedTableOnlyIfItIsLendable() {
+        Catalog catalog = new Catalog(new TicketingApplication());
+        for (Table<?> omitted : List.of(Tables.ORDERS, Tables.FAN_ORDERS)) {
+            Token token = new Token("wallets", Scope.EXPORT, List.of(), List.of("wallets"), List.of());
+            BitSet tableIds = BitSet.valueOf(new long[] {1L << Tables.WALLETS.getId()});
+            BitSet loanTableIds = (BitSet) tableIds.clone();
+            loanTableIds.set(omitted.getId());
+            ChangeMessage read = new ChangeMessage.Read(
+                    1,
+                    tableIds,
+                    List.of(RangeCursor.createUnlocated(new ShardRange(0, 1, 0), false)),
+                    1,
+                    0,
+                    0,
+                    new ChangeMessage.LoanOptions(loanTableIds, List.of(), false),
+                    true);
+
+            byte[] allowedFrame = new FrameFilter(token, () -> catalog, _ -> {}).filterFrame(read.encodeFrame(0));
+
+            assertEquals(omitted.isLendable(), allowedFrame == null, omitted.getName());
+        }
     }
 
     @Test

@@ -87,7 +87,7 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
         if (token.allowsAllTables()) {
             return null;
         }
-        int[] tableIds = token.allowsExports() ? listTableIds(frame).toArray() : new int[0];
+        int[] tableIds = token.allowsExports() ? listTableIds(frame, catalog).toArray() : new int[0];
         List<Table<?>> knownTables = IntStream.of(tableIds)
                 .<Table<?>>mapToObj(catalog::findTable)
                 .filter(Objects::nonNull)
@@ -106,7 +106,7 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
                 : null;
     }
 
-    private static IntStream listTableIds(byte[] frame) {
+    private static IntStream listTableIds(byte[] frame, Catalog catalog) {
         if (Frames.getType(frame) == FrameType.EXPORT) {
             return IntStream.of(ExportFrame.decodeFrame(frame).tableId());
         }
@@ -114,9 +114,14 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
             return IntStream.empty();
         }
         // A loan update names the partitions of the lent rows.
+        IntStream loanTableIds = read.loans() == null ? IntStream.empty() : read.loans().tableIds().stream();
         return IntStream.concat(
-                        read.tableIds().stream(),
-                        read.loans() == null ? IntStream.empty() : read.loans().tableIds().stream())
+                        read.tableIds().stream(), loanTableIds.filter(id -> canHaveLoans(catalog.findTable(id))))
                 .distinct();
+    }
+
+    /** No deploy changes whether a table is lendable. */
+    private static boolean canHaveLoans(@Nullable Table<?> table) {
+        return table == null || table.isLendable();
     }
 }
