@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed while a loan outlasts the retention of the entry that granted it. */
 final class FeedLoanRetentionTest {
@@ -61,9 +59,17 @@ final class FeedLoanRetentionTest {
         assertEquals(300, listCommitIds(consumer, neighbor).size());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void continuesACurrentCursorWithWithheldChanges(boolean restartsOwner) {
+    @Test
+    void continuesACurrentCursorWithWithheldChanges() {
+        assertRetainsWithheldChanges(false);
+    }
+
+    @Test
+    void retainsWithheldChangesAcrossRestartsOfTheOwner() {
+        assertRetainsWithheldChanges(true);
+    }
+
+    private void assertRetainsWithheldChanges(boolean restartsOwner) {
         SimulatedConsumer consumer = startConsumer();
         HeldFrames returns = withholdChanges();
         readUntilLogExpires(consumer);
