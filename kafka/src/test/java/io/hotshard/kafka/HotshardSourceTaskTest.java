@@ -13,6 +13,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -27,12 +28,15 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.source.TransactionContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,6 +197,71 @@ final class HotshardSourceTaskTest {
                             "1/2 [resumed]",
                             "0/2 [resumed]"),
                     firstCursors);
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void letsOtherSlicesStartWhileTheFirstIsUnavailable() throws Exception {
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                    String line = request.contains("0/2")
+                            ? "{\"type\":\"ERROR\",\"error\":\"UNAVAILABLE\"}\n"
+                            : "{\"type\":\"CURSOR\",\"cursor\":\"snapshot\"}\n";
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(line.getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                });
+        node.start();
+        try {
+            writeClusterFile(List.of(getUrl(node)), null);
+            Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+
+            assertEquals(List.of(""), pollSliceOnce("0/2", offsetsByPartition));
+            assertEquals(List.of("snapshot"), pollSliceOnce("1/2", offsetsByPartition));
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void failsOnlyIfTheWorkerDropsACursorRecord() throws Exception {
+        HttpServer node = startNode();
+        try {
+            HotshardSourceTask task = startTask(getUrl(node), null);
+            List<SourceRecord> records = task.poll();
+            task.commitRecord(records.getFirst(), null);
+            task.poll();
+            task.commitRecord(records.getLast(), null);
+
+            assertTrue(assertThrows(ConnectException.class, task::poll)
+                    .getMessage()
+                    .contains("shop.cursors"));
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void failsIfATransactionCommitsWithoutItsCursorRecord() throws Exception {
+        HttpServer node = startNode();
+        try {
+            HotshardSourceTask task = startTask(getUrl(node), null);
+            TransactionContext transactions = (TransactionContext) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {TransactionContext.class},
+                    (proxy, method, arguments) -> null);
+            task.initialize(new StoredCursorContext(partition -> storedOffset, transactions));
+            task.commitRecord(
+                    task.poll().getLast(), new RecordMetadata(new TopicPartition("shop.cursors", 0), 0, 0, 0, 0, 0));
+            task.commit();
+            assertEquals(List.of(), task.poll());
+            assertEquals(2, task.poll().size());
+            task.commit();
+
+            assertThrows(ConnectException.class, task::poll);
         } finally {
             node.stop(0);
         }
@@ -364,8 +433,13 @@ final class HotshardSourceTaskTest {
         return task;
     }
 
-    private record StoredCursorContext(Function<Object, Map<String, Object>> offsetLookup)
+    private record StoredCursorContext(
+            Function<Object, Map<String, Object>> offsetLookup, TransactionContext transactionContext)
             implements SourceTaskContext, OffsetStorageReader {
+        StoredCursorContext(Function<Object, Map<String, Object>> offsetLookup) {
+            this(offsetLookup, null);
+        }
+
         @Override
         public OffsetStorageReader offsetStorageReader() {
             return this;
