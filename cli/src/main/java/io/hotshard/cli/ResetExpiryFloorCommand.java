@@ -31,11 +31,17 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
         return SUCCESS;
     }
 
-    /** Leadership can move during a reset. The next attempt then checks the new leader's clock. */
+    /** Leadership can move during a survey or a reset. The next attempt then checks the new leader's clock. */
     private void resetFloors(AdminClient admin, int attemptCount) throws IOException, InterruptedException {
         ClusterSurvey survey = admin.surveyCluster();
         if (survey.status().shards().isEmpty()) {
             throw new IOException("no node gave its status; see 'hotshard status'");
+        }
+        List<Integer> leaderlessShardIds = listLeaderlessShardIds(survey);
+        if (!leaderlessShardIds.isEmpty() && attemptCount > 1) {
+            Thread.sleep(RETRY_DELAY);
+            resetFloors(admin, attemptCount - 1);
+            return;
         }
         List<ShardStatus> leaders = survey.reportsByNodeId().values().stream()
                 .flatMap(report -> report.shards().stream())
@@ -64,7 +70,10 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
             }
             getOutput().println("Shard " + leader.shardId() + " is reset, and accepts writes in 60 s.");
         }
-        requireLeaders(survey);
+        if (!leaderlessShardIds.isEmpty()) {
+            throw new IOException(
+                    "shards " + leaderlessShardIds + " have no leader; repeat the command once they serve");
+        }
     }
 
     private void checkClock(ShardStatus leader) throws IOException {
@@ -79,14 +88,11 @@ final class ResetExpiryFloorCommand extends ClusterCommand {
         }
     }
 
-    private static void requireLeaders(ClusterSurvey survey) throws IOException {
-        List<Integer> shardIds = survey.status().shards().stream()
+    private static List<Integer> listLeaderlessShardIds(ClusterSurvey survey) {
+        return survey.status().shards().stream()
                 .filter(shard ->
                         shard.leaderNodeId() == null && !shard.replicas().isEmpty())
                 .map(ShardSummary::shardId)
                 .toList();
-        if (!shardIds.isEmpty()) {
-            throw new IOException("shards " + shardIds + " have no leader; repeat the command once they serve");
-        }
     }
 }
