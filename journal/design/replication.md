@@ -126,6 +126,7 @@ Each learner gets 32 MiB/s plus twice the rate at which the log grows, checkpoin
 - Followers stand in rank order: 5 ms apart after a disconnect and 20 ms apart after silence, at a 200 ms timeout. A follower that refuses a pre-vote because its log is longer stands at once.
 - Of two concurrent pre-candidates, both grant, and the worse one suspends its own attempt. Letting the better one refuse was only reasoned about: a better candidate that reaches no majority would block the shard.
 - After a start, a candidate yields once to a better-ranked voter with an equal log. The preferred leader won 2,000 of 2,000 simulated starts with random start times.
+- A pre-vote [counts across retries](../bugs/replication/pre-votes-expire.md), until the candidate stands or yields.
 - Votes still count during the next pre-vote, and a voter whose vote is being fsynced refuses pre-votes. So an fsync longer than the timeout delays an election but does not restart it.
 - Timers run on a clock that stops while the replica is overdue for a poll. Without it, followers that resume from a common pause depose a healthy leader.
 

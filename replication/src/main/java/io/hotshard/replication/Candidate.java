@@ -6,15 +6,16 @@ import io.hotshard.replication.Message.VoteResponse;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Polls the voters with pre-votes, and stands in the next term once a quorum is willing. Votes of the current term
- * still count during the next pre-vote, so an election succeeds even if an fsync outlasts the election timeout.
+ * still count during the next pre-vote, so an election succeeds even if an fsync outlasts the election timeout. A pre-vote
+ * counts until its voter refuses or disconnects, or this candidate stands or yields, so voters need not respond together.
  */
 final class Candidate implements Role {
     private final ReplicaContext context;
@@ -29,7 +30,7 @@ final class Candidate implements Role {
     /** The voters that have answered from their registered directories since the last waiver, which they refute. */
     private final Set<Integer> intactNodeIds = new HashSet<>();
 
-    /** The members that have answered the open pre-vote, whether or not they granted it. */
+    /** The members that have answered since the pre-votes were discarded, even with a refusal. */
     private final Set<Integer> respondedNodeIds = new HashSet<>();
 
     private boolean preVoteOpen;
@@ -61,8 +62,6 @@ final class Candidate implements Role {
 
     private void startPreVote() {
         preVoteOpen = true;
-        Arrays.fill(preVotes, null);
-        respondedNodeIds.clear();
         requestVotes(true);
         handleResponse(context.options.nodeId(), createOwnVote(true));
     }
@@ -77,10 +76,16 @@ final class Candidate implements Role {
         requestVotes(false);
     }
 
-    /** Ignores pre-votes for at least delayNs, so that another candidate can win without a split vote. */
+    /** Discards the pre-votes and ignores others for at least delayNs, so that another candidate can win without a split vote. */
     void suspendPreVote(long delayNs) {
         preVoteOpen = false;
+        discardPreVotes();
         retryDeadlineNs = Math.max(retryDeadlineNs, context.getNowNs() + context.drawDelayNs(delayNs));
+    }
+
+    private void discardPreVotes() {
+        Arrays.fill(preVotes, null);
+        respondedNodeIds.clear();
     }
 
     void handleResponse(int senderNodeId, VoteResponse response) {
@@ -90,9 +95,13 @@ final class Candidate implements Role {
         if (response.header().term() != context.getTerm() || response.candidateIncarnation() != context.incarnation) {
             return;
         }
-        respondedNodeIds.add(senderNodeId);
+        if (preVoteOpen) {
+            respondedNodeIds.add(senderNodeId);
+        }
         if (response.granted()) {
             recordVote(senderNodeId, response);
+        } else if (response.preVote()) {
+            preVotes[memberNodeIds.indexOf(senderNodeId)] = null;
         }
         if (response.preVote() && preVoteOpen && isQuorum(preVotes) && hasReachedDataMajority() && !hasWon()) {
             finishPreVote();
@@ -123,6 +132,7 @@ final class Candidate implements Role {
     /** A voter can have been destroyed since its last answer. */
     void forgetIntactVoters() {
         intactNodeIds.clear();
+        discardPreVotes();
     }
 
     private void finishPreVote() {
@@ -158,9 +168,13 @@ final class Candidate implements Role {
 
     private boolean isQuorum(@Nullable VoteResponse[] responses) {
         Quorum quorum = context.membership.getQuorum();
-        boolean isWaiverUnanimous = Arrays.stream(responses)
-                .filter(Objects::nonNull)
-                .allMatch(response -> response.waivedNodeIds().equals(context.getWaivedNodeIds()));
+        // An excluded vote counts toward no quorum, so it must have no more effect than its loss.
+        boolean isWaiverUnanimous = IntStream.range(0, responses.length).allMatch(rank -> {
+            VoteResponse response = responses[rank];
+            return response == null
+                    || evaluateTrust(memberNodeIds.get(rank), response) == Trust.EXCLUDED
+                    || response.waivedNodeIds().equals(context.getWaivedNodeIds());
+        });
         for (int rank = 0; rank < responses.length; rank++) {
             VoteResponse response = responses[rank];
             int nodeId = memberNodeIds.get(rank);
@@ -208,7 +222,11 @@ final class Candidate implements Role {
     }
 
     @Override
-    public void handleDisconnect(int nodeId) {}
+    public void handleDisconnect(int nodeId) {
+        if (respondedNodeIds.remove(nodeId)) {
+            preVotes[memberNodeIds.indexOf(nodeId)] = null;
+        }
+    }
 
     @Override
     public void close() {}

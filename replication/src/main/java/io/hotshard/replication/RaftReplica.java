@@ -604,7 +604,9 @@ public final class RaftReplica implements Replica {
     public void waiveVoters(List<Integer> nodeIds) {
         prepareForInput();
         List<Integer> sortedNodeIds = nodeIds.stream().distinct().sorted().toList();
-        if (!role.hasLiveLeader() && sortedNodeIds.size() <= Configuration.MAX_VOTER_COUNT) {
+        // A follower that has just voted awaits a leader, but that election can fail without the waiver.
+        boolean lacksLeader = !role.hasLiveLeader() || role.getLeaderNodeId() == Frames.NO_NODE;
+        if (lacksLeader && sortedNodeIds.size() <= Configuration.MAX_VOTER_COUNT) {
             context.waiveVoters(sortedNodeIds);
             if (role instanceof Candidate candidate) {
                 candidate.forgetIntactVoters();

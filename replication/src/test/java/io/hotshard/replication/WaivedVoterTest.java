@@ -143,6 +143,25 @@ final class WaivedVoterTest {
     }
 
     @Test
+    void waivesOutdatedVoterThatVotesFirst() {
+        TestNode outdated = cluster.getNode(0);
+        TestNode.Backup backup = outdated.createBackup();
+        restartNode(0);
+        cluster.waitUntilConverged();
+        long index = cluster.commitBatches(1);
+        cluster.waitUntilConverged();
+        restartAllButNodeZero();
+        outdated.restartFrom(backup);
+        cluster.addedDelayMs = packet -> packet.involvesNode(outdated) ? 0 : 5;
+        cluster.assertNoLeaderForMs(3_000);
+
+        waiveVoters(List.of(0), 1, 2);
+
+        cluster.waitUntilConverged();
+        assertEquals(cluster.getNode(1).log.getTerm(index), outdated.log.getTerm(index));
+    }
+
+    @Test
     void waivesVoterThatAnsweredOnlyBeforeTheDeclaration() {
         restartAllButNodeZero();
         cluster.dropFilter = packet -> !packet.involvesNode(cluster.getNode(0));
