@@ -19,9 +19,6 @@ effect. Nothing is confirmed in that state, so no replica's error can accumulate
 
 **Cost.** Each append and each response has 8 more bytes.
 
-**Still open.** The confirmed time is not stored. A replica that restarts with a slow clock has none until all voters report. With three
-replicas, a restart while another is down stops the shard anyway. With five, a crash, that restart and a second crash leave a quorum that
-refuses writes after 60 s. `SlowClockRestartTest.acceptsWritesIfRestartIsBetweenTwoCrashes` is expected to fail. No fix was attempted:
-it changes the rule by which replication confirms a time.
+A replica that restarts while another is down needed a [later fix](slow-clock-restart.md).
 
 **Test.** `WrongClockAndCrashTest`. `RefusalTest.blamesTheClocksWhenShardTimeLags` expected the outage, and now slows two clocks.

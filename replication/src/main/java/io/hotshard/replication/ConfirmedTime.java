@@ -3,7 +3,7 @@ package io.hotshard.replication;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The last time that a quorum confirmed while all voters reported, advanced by this replica's monotonic clock. It lets a
+ * The last time that a quorum confirmed while enough voters reported to decide it, advanced by this replica's monotonic clock. It lets a
  * replica whose wall clock is behind keep up while another is down. See journal/bugs/clocks-and-ids/slow-clock-and-crash.md.
  */
 final class ConfirmedTime {

@@ -38,6 +38,9 @@ final class FollowerClock {
 
     private boolean predatesSuspension;
 
+    /** Whether the follower's process has started, and so lost its {@link ConfirmedTime}, since the last confirmation. */
+    private boolean restarted;
+
     FollowerClock(long electionTimeoutNs, long heartbeatIntervalNs) {
         maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
         maxOffsetGrowthMs = heartbeatIntervalNs / NANOS_PER_MILLI + MAX_ROUNDING_ERROR_MS;
@@ -67,6 +70,14 @@ final class FollowerClock {
             lastOffsetGrowthMs = growthMs;
             predatesSuspension = false;
         }
+    }
+
+    boolean hasRestarted() {
+        return restarted;
+    }
+
+    void setRestarted(boolean restarted) {
+        this.restarted = restarted;
     }
 
     /** Expires the report if the leader's wall clock has stepped ahead since the request, as it does in a suspension. */

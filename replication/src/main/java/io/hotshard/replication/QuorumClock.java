@@ -18,6 +18,9 @@ final class QuorumClock {
     /** Up to this lead, the latest wall clock can be a correct one that was adjusted, so it keeps its confirmation. */
     private static final long MAX_ADJUSTMENT_MS = 60_000;
 
+    /** How far a time that is confirmed without all reports can be behind the one that all would give. */
+    private static final long MAX_UNDECIDED_MS = 1_000;
+
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final ReplicaContext context;
@@ -65,8 +68,11 @@ final class QuorumClock {
                 computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMaxTimeMs(nowNs));
         long timeMs = ownTimeMs <= maxTimeMs ? Math.max(ownTimeMs, minTimeMs) : minTimeMs;
         if (hasAllReports(nowNs)) {
-            context.confirmedTime.confirmTime(minTimeMs);
+            confirmTime(minTimeMs, nowNs);
             return timeMs;
+        }
+        if (isConfirmationNeeded(nowNs) && isDecided(ownTimeMs, minTimeMs, nowNs)) {
+            confirmTime(minTimeMs, nowNs);
         }
         return Math.max(timeMs, updateAdvancedTimeMs(ownTimeMs, minTimeMs, nowNs));
     }
@@ -100,6 +106,35 @@ final class QuorumClock {
         boolean isUndecided = possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
         waitDeadlineNs = isUndecided ? Math.min(waitDeadlineNs, nowNs + context.electionTimeoutNs) : NO_DEADLINE;
         return isUndecided && nowNs < waitDeadlineNs;
+    }
+
+    private void confirmTime(long timeMs, long nowNs) {
+        context.confirmedTime.confirmTime(timeMs);
+        for (Replicator replicator : replicators.getAll()) {
+            if (replicator.getClock().getMinTimeMs(nowNs) != Quorum.NO_VALUE) {
+                replicator.getClock().setRestarted(false);
+            }
+        }
+    }
+
+    /** Returns whether this replica has no confirmed time, or a reporting voter has restarted since it was last sent one. */
+    private boolean isConfirmationNeeded(long nowNs) {
+        for (Replicator replicator : replicators.getAll()) {
+            FollowerClock clock = replicator.getClock();
+            if (replicator.isVoter() && clock.hasRestarted() && clock.getMinTimeMs(nowNs) != Quorum.NO_VALUE) {
+                return true;
+            }
+        }
+        return context.confirmedTime.readTimeMs() == ConfirmedTime.NONE;
+    }
+
+    /** Returns whether no readings of the missing voters could raise minTimeMs by more than MAX_UNDECIDED_MS. */
+    private boolean isDecided(long ownTimeMs, long minTimeMs, long nowNs) {
+        long possibleTimeMs = computeQuorumTimeMs(ownTimeMs, follower -> {
+            long reportedTimeMs = follower.getClock().getMinTimeMs(nowNs);
+            return reportedTimeMs == Quorum.NO_VALUE ? Long.MAX_VALUE : reportedTimeMs;
+        });
+        return possibleTimeMs <= minTimeMs + MAX_UNDECIDED_MS;
     }
 
     private boolean hasAllReports(long nowNs) {

@@ -11,8 +11,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A replica restarts with a clock that is an hour behind, and a minority of the others crashes. */
 final class SlowClockRestartTest {
@@ -34,14 +32,34 @@ final class SlowClockRestartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restarted replica gets no confirmed time until all voters report",
-            withExceptions = AssertionFailedError.class)
     void acceptsWritesIfRestartIsBetweenTwoCrashes() {
         startCluster(5);
         crashNode(3);
         restartWithSlowClock();
         crashNode(4);
+
+        assertNull(sendWriteAfterMaxIdLead().error());
+    }
+
+    @Test
+    void acceptsWritesIfClockFallsBehindAfterRestartAndTwoCrashes() {
+        startCluster(5);
+        crashNode(3);
+        restartWithOffset(0);
+        crashNode(4);
+        cluster.getNodes().get(SLOW_NODE_ID).setWallOffsetMs(-Scenario.HOUR_MS);
+
+        assertNull(sendWriteAfterMaxIdLead().error());
+    }
+
+    @Test
+    void acceptsWritesIfOtherClocksDifferAndLeaderCrashes() {
+        startCluster(5);
+        cluster.getNodes().get(2).setWallOffsetMs(-300);
+        cluster.getNodes().get(4).setWallOffsetMs(Scenario.HOUR_MS);
+        crashNode(3);
+        restartWithSlowClock();
+        crashNode(0);
 
         assertNull(sendWriteAfterMaxIdLead().error());
     }
@@ -68,9 +86,13 @@ final class SlowClockRestartTest {
     }
 
     private void restartWithSlowClock() {
+        restartWithOffset(-Scenario.HOUR_MS);
+    }
+
+    private void restartWithOffset(long offsetMs) {
         crashNode(SLOW_NODE_ID);
         SimulatedNode node = cluster.getNodes().get(SLOW_NODE_ID);
-        node.setWallOffsetMs(-Scenario.HOUR_MS);
+        node.setWallOffsetMs(offsetMs);
         node.startProcess();
         cluster.runFor(5_000);
     }
