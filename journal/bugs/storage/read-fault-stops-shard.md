@@ -22,7 +22,7 @@ first and failed that test: a follower counts as reachable for 200 ms after its 
 
 A failed read of a background task, such as a merge of result files, restarted its replica until a [later fix](background-read-stops-shard.md).
 
-**Limit.** A wrong checksum restarts the leader too. With an empty follower, a majority is then damaged, which the fault model excludes.
+A wrong checksum needed [another](wrong-checksum-stops-shard.md).
 
 **Tests.** `DamagedReplicaTest`: `servesAfterLongReadFaultOfAllReplicas` and `rebuildsEmptiedFollowerIfFilesOfLeaderStayUnreadable`.
 On three real processes with a read fault of 75 s, the shard stayed without a leader before the fix, and answered every call with it, in one run each.

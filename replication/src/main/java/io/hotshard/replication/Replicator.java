@@ -38,6 +38,9 @@ final class Replicator {
     /** An arbiter that lacks more committed entries than this gets their last position, and so needs no read of them. */
     private static final int MAX_ARBITER_READ_ENTRIES = 64;
 
+    /** A large frame waits this many election timeouts for a silent follower, so that a short pause does not restart it. */
+    private static final int CHARGED_FRAME_TIMEOUT_FACTOR = 5;
+
     /** An encoded append. All followers of one role that need firstIndex next can share it. */
     record AppendFrame(long firstIndex, long lastIndex, long sequence, Recipient recipient, byte[][] parts) {}
 
@@ -370,6 +373,9 @@ final class Replicator {
         } else if (sender.verified()) {
             identity = sender;
         }
+        if (!identity.verified()) {
+            clock.setRestarted(true);
+        }
         connected = true;
         lastResponseNs = context.getNowNs();
         if (response.sequence() >= answeredSequence) {
@@ -563,8 +569,12 @@ final class Replicator {
         if (!readCharge.tryChargeRead(context.getEntryLeases().sent(), log, nextIndex)) {
             return;
         }
+        if (readCharge.isCharged() && !isReachable()) {
+            readCharge.releaseBytes();
+            return;
+        }
         reading = true;
-        log.readEntries(
+        log.readEntriesForPeer(
                 nextIndex,
                 RaftLog.CHUNK_BYTES,
                 entries -> {
@@ -657,9 +667,8 @@ final class Replicator {
 
     /** Call this after sending entries. Returns the time by which to call it again. */
     long poll() {
-        // A follower that does not answer must not stop the others. Its frames are dropped with its connection.
-        if (readCharge.isCharged() && !reading && !(frameSender.hasQueuedFrames() && isReachable())) {
-            readCharge.releaseBytes();
+        if (readCharge.isCharged() && !reading) {
+            releaseReadChargeIfDue();
         }
         if (checkpointSender == null) {
             if (paused) {
@@ -673,6 +682,18 @@ final class Replicator {
             checkpointSender.readChunks();
         }
         return Math.min(pollHeartbeat(), Math.min(frameSender.poll(), throttle.getDeadlineNs()));
+    }
+
+    /** A follower that does not answer must not stop the others, so its frame is dropped and later read again. */
+    private void releaseReadChargeIfDue() {
+        if (!probing
+                && frameSender.hasQueuedFrames()
+                && context.getNowNs() - lastResponseNs >= CHARGED_FRAME_TIMEOUT_FACTOR * context.electionTimeoutNs) {
+            startProbing(nextIndex - 1);
+        }
+        if (probing || !frameSender.hasQueuedFrames()) {
+            readCharge.releaseBytes();
+        }
     }
 
     /** Sends a heartbeat if one is due, and returns the time of the next. */

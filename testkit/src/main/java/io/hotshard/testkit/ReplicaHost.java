@@ -127,6 +127,15 @@ final class ReplicaHost {
         }
     }
 
+    /** Flips one bit in every intervalBytes bytes of a file. */
+    void flipBits(String name, int intervalBytes) throws IOException {
+        everCorrupted = true;
+        int sizeBytes = files.copyFiles().get(name).length;
+        for (long offset = intervalBytes; offset < sizeBytes; offset += intervalBytes) {
+            files.flipBit(name, offset * Byte.SIZE);
+        }
+    }
+
     void flipRandomBit() {
         everCorrupted = true;
         files.flipRandomBit();

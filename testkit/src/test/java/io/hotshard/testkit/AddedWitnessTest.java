@@ -8,6 +8,8 @@ import io.hotshard.engine.history.WitnessStatus;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Three nodes start from files that list a fourth node, and that were written before its first start. */
 final class AddedWitnessTest {
@@ -46,6 +48,17 @@ final class AddedWitnessTest {
         assertEquals(2, test.incrementCounter(1, 1));
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "the nodes have the same files and messages as in waitsForWitnessThatFirstStartedAfterCopiesWereMade",
+            withExceptions = AssertionFailedError.class)
+    void resumesWithoutWitnessThatNeverStarted() {
+        restoreNodes(addNodeAndCopyDisks());
+
+        assertEquals(WitnessStatus.NONE, getStatus());
+    }
+
     private List<DiskImage> addNodeAndCopyDisks() {
         addedNode.crashProcess(false);
         test.incrementCounter(1, 1);
@@ -56,11 +69,15 @@ final class AddedWitnessTest {
         return test.copyDisks();
     }
 
-    private void assertWaitsAfterRestore(List<DiskImage> copies) {
+    private void restoreNodes(List<DiskImage> copies) {
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             test.restoreNode(nodeId, copies.get(nodeId));
         }
         test.cluster.runFor(2 * SETTLING_MS);
+    }
+
+    private void assertWaitsAfterRestore(List<DiskImage> copies) {
+        restoreNodes(copies);
         assertEquals(new WitnessStatus(AWAITING_WITNESSES, List.of(ADDED_NODE_ID), List.of(), List.of()), getStatus());
     }
 

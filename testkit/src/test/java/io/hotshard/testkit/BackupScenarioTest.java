@@ -5,6 +5,7 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -120,6 +121,30 @@ final class BackupScenarioTest {
         });
         assertEquals(Map.of(homeCounter, 7L), counts);
         assertEquals(List.of(HOME, OWNER, THIRD), copiedShardIds);
+    }
+
+    @Test
+    void restartsNoReplicaThatCannotReadItsLogForACopy() throws IOException {
+        List<Integer> openCounts =
+                scenario.getHosts(HOME).stream().map(ReplicaHost::getOpenCount).toList();
+        AtomicInteger sessionCount = new AtomicInteger();
+        Interceptor readFault = runOnceBefore(HOME, ReadLog.class, host -> {
+            incrementBothCounters();
+            scenario.cluster.runFor(1_000);
+            assertDoesNotThrow(() -> host.failReads("log-"));
+        });
+        backUpCounts((nodeId, shardId, request) -> {
+            readFault.interceptRequest(nodeId, shardId, request);
+            if (request instanceof OpenSession && shardId == HOME && sessionCount.incrementAndGet() > 1) {
+                scenario.getHosts(HOME).forEach(host -> host.getFiles().cancelReadFailures());
+            }
+        });
+        scenario.cluster.runFor(5_000);
+
+        assertEquals(2, sessionCount.get());
+        assertEquals(
+                openCounts,
+                scenario.getHosts(HOME).stream().map(ReplicaHost::getOpenCount).toList());
     }
 
     @Test

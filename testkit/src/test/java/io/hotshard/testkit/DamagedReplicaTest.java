@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica whose files are unreadable or removed is rebuilt, but only while a majority of others has its data. */
@@ -123,6 +124,32 @@ final class DamagedReplicaTest {
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
         assertNotSame(leader, scenario.getLeader(HOME));
         assertEquals(WRITE_COUNT + 2, incrementCounter());
+    }
+
+    /** The restarted follower is unverified until it has caught up, so the leader's restart would leave no quorum. */
+    @ParameterizedTest(name = "namePrefix={0}, missedWriteCount={1}")
+    @CsvSource({"rows-, 200", "log-, 1"})
+    void handsOverIfCatchUpFindsWrongChecksumOnLeader(String namePrefix, int missedWriteCount) throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        assertNotSame(leader, follower);
+        follower.closeReplica();
+        for (int count = 0; count < missedWriteCount; count++) {
+            incrementCounter();
+        }
+        scenario.cluster.runFor(1_000);
+        for (String name : leader.getFiles().listFiles()) {
+            if (name.startsWith(namePrefix)) {
+                leader.flipBits(name, 256);
+            }
+        }
+        follower.openReplica();
+
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertNotSame(leader, scenario.getLeader(HOME));
+        assertEquals(WRITE_COUNT + missedWriteCount + 1, incrementCounter());
     }
 
     @Test

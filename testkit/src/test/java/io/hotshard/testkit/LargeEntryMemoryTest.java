@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +143,39 @@ final class LargeEntryMemoryTest {
         large.cluster.runFor(1_000);
 
         assertFollowerWaitsForPool(follower, pool);
+    }
+
+    @Test
+    void keepsNoUnchargedFrameForPausedFollower() {
+        large.putDocuments(2 * ROW_COUNT);
+        large.checkConvergence();
+        ReplicaHost follower = findFollower();
+        follower.closeReplica();
+        large.submitDeletion(new Range(0, 2 * ROW_COUNT));
+        large.awaitCalls();
+        large.cluster.runFor(1_000);
+        SimulatedNode leaderNode = large.getDocumentShard().findLeader().getNode();
+        BooleanSupplier isCharged =
+                () -> leaderNode.getHeapBudget().getUsedBytes(HeapPool.OUTGOING_PEER_FRAMES) > 8 << 20;
+        follower.openReplica();
+        large.cluster.getEvents().runUntil(isCharged, TIMEOUT_MS, large.cluster::describeShards);
+
+        AtomicInteger fragmentCount = new AtomicInteger();
+        large.cluster.getNetwork().setFrameFilter((_, receiver, frame) -> {
+            if (receiver == follower.getNode().getNodeId() && frame.length > 8_000) {
+                fragmentCount.incrementAndGet();
+            }
+            return true;
+        });
+        follower.getNode().pauseProcess();
+        large.cluster.getEvents().runUntil(() -> !isCharged.getAsBoolean(), TIMEOUT_MS, large.cluster::describeShards);
+        assertTrue(fragmentCount.getAndSet(0) > 0);
+        large.cluster.runFor(2_000);
+
+        assertEquals(0, fragmentCount.get());
+        assertFalse(isCharged.getAsBoolean());
+        follower.getNode().resumeProcess();
+        large.checkConvergence();
     }
 
     @Test

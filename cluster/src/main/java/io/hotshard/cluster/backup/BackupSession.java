@@ -124,7 +124,11 @@ final class BackupSession {
                             entries.stream()
                                     .filter(entry -> entry.index() <= commitIndex)
                                     .toList(),
-                            commitIndex)));
+                            commitIndex)),
+                    () -> {
+                        onReply.accept(new Refusal("cannot read the log after index=" + request.afterIndex()));
+                        return true;
+                    });
         }
     }
 

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.OptionalReads;
+import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.VerifyingReader;
 import io.hotshard.storage.log.LogPosition;
 import java.io.IOException;
@@ -19,8 +20,8 @@ import java.util.function.Consumer;
  * stream: (int manifestLength, manifest), rows file, increment*, result file*
  * </pre>
  *
- * A file that does not match its digest fails the disk task, which stops this replica; reopening it then finds the
- * damage. No callback runs after {@link #close}.
+ * A file that does not match its digest counts as a read error, since another replica can send its checkpoint instead. If
+ * that stops this replica, reopening it finds the damage. No callback runs after {@link #close}.
  */
 final class CheckpointSource implements CheckpointTransfer.Source {
     private final Disk disk;
@@ -67,7 +68,8 @@ final class CheckpointSource implements CheckpointTransfer.Source {
                 Disk.Queue.BACKGROUND,
                 this::readNextChunk,
                 onCompleted,
-                () -> isClosed || onReadError.getAsBoolean());
+                () -> isClosed || onReadError.getAsBoolean(),
+                DamagedFileException.class::isInstance);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.hotshard.storage.disk;
 
+import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,19 +19,32 @@ public final class OptionalReads {
      */
     public static <T> void submitRead(
             Disk disk, Disk.Queue queue, Disk.Task<T> read, Consumer<T> onCompleted, BooleanSupplier onReadError) {
+        submitRead(disk, queue, read, onCompleted, onReadError, _ -> false);
+    }
+
+    /** Also runs onReadError after the exceptions that isToleratedDamage accepts. */
+    public static <T> void submitRead(
+            Disk disk,
+            Disk.Queue queue,
+            Disk.Task<T> read,
+            Consumer<T> onCompleted,
+            BooleanSupplier onReadError,
+            Predicate<IOException> isToleratedDamage) {
         Disk.Task<Runnable> task = files -> {
             try {
                 T result = read.run(files);
                 return () -> onCompleted.accept(result);
-            } catch (UnreadableFileException error) {
+            } catch (IOException error) {
+                if (!(error instanceof UnreadableFileException) && !isToleratedDamage.test(error)) {
+                    throw error;
+                }
                 return () -> handleReadError(disk, queue, error, onReadError);
             }
         };
         disk.submit(queue, task, Runnable::run);
     }
 
-    private static void handleReadError(
-            Disk disk, Disk.Queue queue, UnreadableFileException error, BooleanSupplier onReadError) {
+    private static void handleReadError(Disk disk, Disk.Queue queue, IOException error, BooleanSupplier onReadError) {
         if (onReadError.getAsBoolean()) {
             LOGGER.warn("The replica continues after a failed read: {}", error.getMessage());
             return;

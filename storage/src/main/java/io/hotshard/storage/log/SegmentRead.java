@@ -9,6 +9,12 @@ import java.util.List;
 
 /** A read of consecutive entries from one segment, which is planned on the shard thread and runs on a disk thread. */
 record SegmentRead(String fileName, long sequence, int[] startOffsets, int endOffset) {
+    static final class DamagedRecordException extends IOException {
+        DamagedRecordException(String fileName, int offset) {
+            super(fileName + " has a damaged record at offset=" + offset);
+        }
+    }
+
     /** Selects the entry at fromIndex, and as many of those through maxIndex as fit in maxBytes. */
     static SegmentRead planRead(Segment segment, long fromIndex, long maxIndex, int maxBytes) {
         long maxEndOffset = (long) segment.getEntryStartOffset(fromIndex) + maxBytes;
@@ -38,7 +44,7 @@ record SegmentRead(String fileName, long sequence, int[] startOffsets, int endOf
         for (int offset : startOffsets) {
             LogRecord record = LogRecord.read(bytes, startOffsets[0], offset);
             if (record == null || record.sequence() != sequence) {
-                throw new IOException(fileName + " has a damaged record at offset=" + offset);
+                throw new DamagedRecordException(fileName, offset);
             }
             entries.add(record.copyEntry());
         }

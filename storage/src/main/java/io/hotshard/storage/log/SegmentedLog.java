@@ -3,6 +3,7 @@ package io.hotshard.storage.log;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.OptionalReads;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -251,6 +253,18 @@ public final class SegmentedLog implements Log, AutoCloseable {
         readEntries(fromIndex, maxBytes, _ -> true, onRead, onReadError);
     }
 
+    @Override
+    public void readEntriesForPeer(
+            long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError) {
+        submitRead(
+                fromIndex,
+                maxBytes,
+                _ -> true,
+                onRead,
+                onReadError,
+                error -> error instanceof SegmentRead.DamagedRecordException || error instanceof EOFException);
+    }
+
     /** Reads no entries unless admitsBytes, which runs on a disk thread, accepts their size. */
     public void readEntries(
             long fromIndex,
@@ -258,6 +272,16 @@ public final class SegmentedLog implements Log, AutoCloseable {
             IntPredicate admitsBytes,
             Consumer<List<LogEntry>> onRead,
             BooleanSupplier onReadError) {
+        submitRead(fromIndex, maxBytes, admitsBytes, onRead, onReadError, _ -> false);
+    }
+
+    private void submitRead(
+            long fromIndex,
+            int maxBytes,
+            IntPredicate admitsBytes,
+            Consumer<List<LogEntry>> onRead,
+            BooleanSupplier onReadError,
+            Predicate<IOException> isToleratedDamage) {
         Segment segment = index.findSegment(fromIndex);
         Disk.Task<List<LogEntry>> read;
         if (fromIndex > evictedIndex) {
@@ -284,7 +308,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
                     }
                 },
                 entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()),
-                onReadError);
+                onReadError,
+                isToleratedDamage);
     }
 
     @Override
