@@ -74,7 +74,12 @@ final class QuorumClock {
         if (isConfirmationNeeded(nowNs) && isDecided(ownTimeMs, minTimeMs, nowNs)) {
             confirmTime(minTimeMs, nowNs);
         }
-        return Math.max(timeMs, updateAdvancedTimeMs(ownTimeMs, minTimeMs, nowNs));
+        long lateTimeMs = computeQuorumTimeMs(
+                ownTimeMs,
+                follower -> follower.isReachable()
+                        ? follower.getClock().getLateMinTimeMs(nowNs)
+                        : follower.getClock().getMinTimeMs(nowNs));
+        return Math.max(Math.max(timeMs, lateTimeMs), updateAdvancedTimeMs(ownTimeMs, minTimeMs, nowNs));
     }
 
     /** See {@link Replica#getMaxClockTimeMs}. */
@@ -111,8 +116,9 @@ final class QuorumClock {
     private void confirmTime(long timeMs, long nowNs) {
         context.confirmedTime.confirmTime(timeMs);
         for (Replicator replicator : replicators.getAll()) {
-            if (replicator.getClock().getMinTimeMs(nowNs) != Quorum.NO_VALUE) {
-                replicator.getClock().setRestarted(false);
+            FollowerClock clock = replicator.getClock();
+            if (clock.hasRestarted() && clock.getMinTimeMs(nowNs) != Quorum.NO_VALUE) {
+                clock.setRestarted(false);
             }
         }
     }
