@@ -39,6 +39,9 @@ final class FollowerClock {
     /** How far the leader's wall clock had advanced since the request, at the last check. */
     private long elapsedWallMs;
 
+    /** Whether the follower's process has started, and so lost its {@link ConfirmedTime}, since the last confirmation. */
+    private boolean restarted;
+
     FollowerClock(long electionTimeoutNs) {
         maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
     }
@@ -68,6 +71,14 @@ final class FollowerClock {
             predatesSuspension = false;
             elapsedWallMs = 0;
         }
+    }
+
+    boolean hasRestarted() {
+        return restarted;
+    }
+
+    void setRestarted(boolean restarted) {
+        this.restarted = restarted;
     }
 
     /**
