@@ -16,7 +16,10 @@ import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.io.IOException;
@@ -101,6 +104,74 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
         try (ArchiveWorker worker = startWorker()) {
             assertArchivesUntilAfterAbandonment(worker);
         }
+    }
+
+    @ParameterizedTest(name = "isShardReused={0}")
+    @ValueSource(booleans = {false, true})
+    void continuesThePeriodOfASpareShardWithoutAChainAfterARestart(boolean isShardReused) throws IOException {
+        archiveBesideUnreachableSpareShard();
+        if (isShardReused) {
+            endIsolation(isolatePartition());
+        }
+        test.events.runFor(3_000);
+        long downtimeMs = test.events.getWallTimeMs();
+        test.events.runFor(3_000);
+
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 12);
+        }
+
+        assertEquals(!isShardReused, isListed(downtimeMs));
+        assertRestoresCounter(isShardReused ? test.events.getWallTimeMs() - 3_000 : downtimeMs);
+    }
+
+    @Test
+    void archivesNoTimeWithoutAShardThatIsTheDestinationOfAMove() throws IOException {
+        archiveBesideUnreachableSpareShard();
+        ShardRecord owner = test.getState().getOwner(HASH);
+        ClusterState state = test.getState();
+        restoredState = state.applyDelta(new StateDelta(
+                state.getVersion(),
+                state.getVersion() + 1,
+                List.of(),
+                List.of(owner.withOutgoingMove(new ShardRange(HASH, HASH, unreachableShardId))),
+                List.of()));
+
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 6);
+            long timeMs = test.events.getWallTimeMs();
+            runWorkerRounds(worker, 6);
+
+            assertFalse(isListed(timeMs));
+        }
+    }
+
+    @Test
+    void deletesExpiredLogBesideAnUnreachableSpareShardAlthoughTheWorkerRestartsOften() throws IOException {
+        retentionMs = 30_000;
+        int shardId = isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            incrementCounter();
+            endIsolation(shardId);
+            runWorkerRounds(worker, 6);
+        }
+        unreachableShardId = shardId;
+        List<String> names = archive.store.objectsByName().keySet().stream()
+                .filter(name -> name.startsWith("slice-0/log/"))
+                .toList();
+
+        for (long endMs = test.events.getWallTimeMs() + 4 * retentionMs; test.events.getWallTimeMs() < endMs; ) {
+            try (ArchiveWorker worker = startWorker()) {
+                for (long stopMs = test.events.getWallTimeMs() + retentionMs / 2;
+                        test.events.getWallTimeMs() < stopMs; ) {
+                    runWorkerRounds(worker, 1);
+                }
+                worker.deleteUnusedObjects();
+            }
+        }
+
+        assertTrue(names.stream().noneMatch(archive.store.objectsByName()::containsKey));
+        assertRestoresCounter(test.events.getWallTimeMs() - retentionMs);
     }
 
     @Test
@@ -311,6 +382,16 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
                         (_, call) -> restoredState != null ? restoredState : call.call()),
                 ArchiveOptions.createDefault(slice, retentionMs),
                 () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
+    }
+
+    private void archiveBesideUnreachableSpareShard() throws IOException {
+        unreachableShardId = isolateOnReservedNodes();
+        incrementCounter();
+        endIsolation(unreachableShardId);
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 8);
+        }
+        requireState(!archive.readStatus().restorableIntervals().isEmpty(), "the archive has not started");
     }
 
     private void abandonShard(ArchiveWorker worker, int shardId) throws IOException {

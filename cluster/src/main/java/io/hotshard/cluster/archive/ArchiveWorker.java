@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +79,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private final Set<Integer> failedShardIds = ConcurrentHashMap.newKeySet();
     private final StallMonitor stalls = new StallMonitor();
     private final SpareShardObserver spareShards = new SpareShardObserver();
+    private final SparePeriodLocator sparePeriodLocator;
     private final AbandonmentChecker abandonments;
     private final Backfills backfills;
     private final ObjectDamage damage;
@@ -120,6 +122,10 @@ public final class ArchiveWorker implements AutoCloseable {
         ArchiveStream.Head head = stream.readHead();
         StreamCatalog storedCatalog = head == null ? createFirstCatalog(logClient.getDirectory()) : head.catalog();
         catalog = new CatalogEditor(storedCatalog);
+        sparePeriodLocator = new SparePeriodLocator(stream, workerId);
+        List<SparePeriod> sparePeriods = head == null ? List.of() : sparePeriodLocator.readPeriods(head);
+        sparePeriods.forEach(catalog::recordSparePeriod);
+        spareShards.resumePeriods(sparePeriods, lastRoundNs);
         abandonments = new AbandonmentChecker(catalog);
         backfills = new Backfills(catalog);
         otherSlices = new SliceUseReader(archive, options.slice(), catalog);
@@ -282,9 +288,12 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     private long computeArchivedTimeMs() {
+        return streamArchivedTimesMs().reduce(resources.wallTimeMs().getAsLong(), Math::min);
+    }
+
+    private LongStream streamArchivedTimesMs() {
         return tailsByShardId.values().stream()
-                .mapToLong(tail -> Math.max(tail.getThroughMs(), catalog.findSpareEndMs(tail.getShardId())))
-                .reduce(resources.wallTimeMs().getAsLong(), Math::min);
+                .mapToLong(tail -> Math.max(tail.getThroughMs(), catalog.findSpareEndMs(tail.getShardId())));
     }
 
     private List<ChainTail> listAllTails() {
@@ -681,6 +690,7 @@ public final class ArchiveWorker implements AutoCloseable {
             backfills.addTail(tail);
         }
         backfills.removeCompleteTails();
+        sparePeriodLocator.recordObject(stored.sequence(), nextCatalog);
     }
 
     /**
@@ -704,8 +714,9 @@ public final class ArchiveWorker implements AutoCloseable {
     private void pruneCatalog(CatalogEditor editor, long minPendingSequence) {
         long endMs = computeArchivedTimeMs();
         if (endMs > options.retentionMs()) {
-            editor.pruneChains(
-                    endMs - options.retentionMs(), resources.wallTimeMs().getAsLong(), minPendingSequence, damage);
+            RetentionPeriod period = new RetentionPeriod(
+                    endMs - options.retentionMs(), streamArchivedTimesMs().min().orElse(endMs), options.retentionMs());
+            editor.pruneChains(period, resources.wallTimeMs().getAsLong(), minPendingSequence, damage);
         }
     }
 }

@@ -218,21 +218,21 @@ final class CatalogEditor {
     }
 
     /**
-     * Drops what no cut at horizonMs or later needs. That keeps a chain's last intact base before horizonMs, and the log from there.
+     * Drops what no cut in period needs. That keeps a chain's last intact base before period, and the log from there.
      *
      * @param nowMs a base with a much later time is from wrong clocks, and does not retain the earlier ones
      * @param minPendingSequence the checkpoint after which the unfinished bases need the log
      */
-    void pruneChains(long horizonMs, long nowMs, long minPendingSequence, ObjectDamage damage) {
-        chains.removeIf(chain -> chain.end() != null && isReplaced(chain, horizonMs));
+    void pruneChains(RetentionPeriod period, long nowMs, long minPendingSequence, ObjectDamage damage) {
+        chains.removeIf(chain -> chain.end() != null && isReplaced(chain, period));
         chains.replaceAll(chain -> {
             List<Base> bases = chain.bases();
             int firstIndex = 0;
             for (int index = 1; index < bases.size(); index++) {
                 Base base = bases.get(index);
-                if (isBefore(base, horizonMs)) {
+                if (period.startsAfterBase(bases, index)) {
                     firstIndex = damage.affectsFiles(base) ? firstIndex : index;
-                } else if (isBefore(base, nowMs + ArchiveWorker.MAX_CLOCK_ERROR_MS)) {
+                } else if (base.precedesTime(nowMs + ArchiveWorker.MAX_CLOCK_ERROR_MS)) {
                     break;
                 }
             }
@@ -248,7 +248,8 @@ final class CatalogEditor {
     }
 
     /** An ended chain stays until its successor is old enough, so that a long outage does not empty the archive. */
-    private boolean isReplaced(Chain chain, long horizonMs) {
+    private boolean isReplaced(Chain chain, RetentionPeriod period) {
+        long horizonMs = period.horizonMs();
         return abandonedMsByShardId.getOrDefault((long) chain.shardId(), Long.MAX_VALUE) < horizonMs
                 || isSpareThroughout(
                         chain.shardId(),
@@ -257,12 +258,7 @@ final class CatalogEditor {
                 || chains.stream()
                         .anyMatch(other -> other.shardId() == chain.shardId()
                                 && other.chainId() > chain.chainId()
-                                && isBefore(other.bases().getFirst(), horizonMs));
-    }
-
-    /** Both clocks must agree, so that one wrong clock deletes nothing. */
-    private static boolean isBefore(Base base, long horizonMs) {
-        return Math.max(base.timeMs(), base.createdMs()) < horizonMs;
+                                && period.startsAfterBase(other.bases(), 0));
     }
 
     private static List<Moment> listMoments(Map<Long, Long> timesByKey) {

@@ -2,6 +2,7 @@ package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.archive.StreamCatalog.SparePeriod;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,13 @@ final class SpareShardObserver {
 
     private final Map<Integer, Observation> observationsByShardId = new HashMap<>();
 
+    /** Continues each shard's last period of storedPeriods, whose worker can have stopped long ago. */
+    void resumePeriods(List<SparePeriod> storedPeriods, long nowNs) {
+        long fetchedNs = nowNs - SpareShardProof.MAX_OBSERVATION_GAP_NS;
+        storedPeriods.forEach(period ->
+                observationsByShardId.put(period.shardId(), new Observation(period.shardVersion(), fetchedNs, period)));
+    }
+
     void recordState(int shardId, DatedState dated) {
         Observation last = observationsByShardId.get(shardId);
         if (last != null && last.fetchedNs() == dated.fetchedNs()) {
@@ -25,19 +33,20 @@ final class SpareShardObserver {
             forgetShard(shardId);
             return;
         }
+        long shardVersion = dated.state().getShardVersion(shardId);
         SparePeriod period = null;
         if (last != null
                 && SpareShardProof.isStillSpare(
                         dated.state(), shardId, last.shardVersion(), dated.fetchedNs() - last.fetchedNs())) {
             period = last.period() == null
-                    ? new SparePeriod(shardId, dated.timeMs(), dated.timeMs())
+                    ? new SparePeriod(shardId, dated.timeMs(), dated.timeMs(), shardVersion)
                     : new SparePeriod(
                             shardId,
                             last.period().startMs(),
-                            Math.max(last.period().endMs(), dated.timeMs()));
+                            Math.max(last.period().endMs(), dated.timeMs()),
+                            shardVersion);
         }
-        observationsByShardId.put(
-                shardId, new Observation(dated.state().getShardVersion(shardId), dated.fetchedNs(), period));
+        observationsByShardId.put(shardId, new Observation(shardVersion, dated.fetchedNs(), period));
     }
 
     void forgetShard(int shardId) {

@@ -35,9 +35,14 @@ final class SpareShardProof {
                 && (elapsedNs < MAX_OBSERVATION_GAP_NS || state.getShardVersion(shardId) == knownVersion);
     }
 
+    /** The destination of a move can own the range before the directory shows that. */
     static boolean isSpare(ClusterState state, int shardId) {
         ShardRecord shard = state.findShard(shardId);
-        return shard != null && shard.isSpare();
+        return shard != null
+                && shard.isSpare()
+                && state.getDataShards().stream()
+                        .map(ShardRecord::outgoingMove)
+                        .noneMatch(move -> move != null && move.shardId() == shardId);
     }
 
     /** Returns what a later worker needs to continue the proof. */

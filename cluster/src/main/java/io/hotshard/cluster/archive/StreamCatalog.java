@@ -61,8 +61,12 @@ record StreamCatalog(
     /** No cut from startMs through endMs needs the shard. */
     record EndedAbandonment(int shardId, long startMs, long endMs) {}
 
-    /** From startMs through endMs, the shard had no range. A cut can omit it unless it has borrowed rows. */
-    record SparePeriod(int shardId, long startMs, long endMs) {}
+    /**
+     * From startMs through endMs, the shard had no range. A cut can omit it unless it has borrowed rows.
+     *
+     * @param shardVersion a later worker continues the period if the directory still has this version for the shard
+     */
+    record SparePeriod(int shardId, long startMs, long endMs, long shardVersion) {}
 
     /** The shard has been unused since its chain's last barrier if the directory still has shardVersion for it. */
     record SpareVersion(int shardId, long shardVersion) {}
@@ -113,6 +117,11 @@ record StreamCatalog(
      * @param logBytes the chain's {@link ShardPart#logBytes} at about index
      */
     record Base(@Nullable ShardFiles files, long index, long timeMs, long createdMs, long logSequence, long logBytes) {
+        /** Returns whether both clocks agree. */
+        boolean precedesTime(long otherMs) {
+            return Math.max(timeMs, createdMs) < otherMs;
+        }
+
         long getSizeBytes() {
             return files == null ? 0 : files.getSizeBytes();
         }

@@ -3,14 +3,9 @@ package io.hotshard.cluster.archive;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.storage.log.LogEntry;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class ArchivedShardReaderTest {
@@ -18,47 +13,6 @@ final class ArchivedShardReaderTest {
     private static final int LARGE_ENTRY_BYTES = 6 << 20;
     private static final int BATCH_ENTRY_TYPE = 0;
     private static final int OBJECT_COUNT = 7;
-
-    /** Counts the bytes that are read, and runs tasks in turn. */
-    private static final class CountingStore implements ObjectStore, TaskRunner {
-        final Map<String, byte[]> contentsByName = new HashMap<>();
-        long readBytes;
-
-        @Override
-        public Location getLocation() {
-            return new Location("/archive", null);
-        }
-
-        @Override
-        public boolean createObject(String name, byte[] content) {
-            return contentsByName.putIfAbsent(name, content) == null;
-        }
-
-        @Override
-        public byte[] readObject(String name, int offset, int maxLength) {
-            byte[] content = contentsByName.get(name);
-            int length = Math.min(maxLength, content.length - offset);
-            readBytes += length;
-            return Arrays.copyOfRange(content, offset, offset + length);
-        }
-
-        @Override
-        public List<String> listNames(String directory) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void deleteObject(String name) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public <T> void runTasks(Collection<T> elements, Task<T> task) throws IOException {
-            for (T element : elements) {
-                task.run(element);
-            }
-        }
-    }
 
     private final CountingStore store = new CountingStore();
     private long consumedBytes;

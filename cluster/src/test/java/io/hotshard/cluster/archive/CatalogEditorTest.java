@@ -8,10 +8,13 @@ import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.storage.files.FileDigest;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CatalogEditorTest {
-    private static final long HORIZON_MS = 1_000;
+    private static final long RETENTION_MS = 1_000;
     private static final long NOW_MS = 2_000;
 
     private final ObjectDamage damage = new ObjectDamage(new ArchiveStream(null, 0));
@@ -31,15 +34,45 @@ final class CatalogEditorTest {
         assertEquals(bases.subList(2, 4), pruneBases(bases));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void prunesBasesOfAWorkerWithAWrongClock(long offsetMs) {
+        List<Base> bases = LongStream.of(100, 800, 1_100, 1_900)
+                .mapToObj(timeMs -> createBase(timeMs, timeMs + offsetMs))
+                .toList();
+
+        assertEquals(bases.subList(1, 4), pruneBases(bases, NOW_MS + offsetMs));
+    }
+
+    @Test
+    void prunesNothingBecauseOfAStepOfOneClock() {
+        for (List<Base> bases : List.of(
+                List.of(createBase(100), createBase(1_500), createBase(1_900, 3_600_000)),
+                List.of(createBase(100), createBase(200, 1_500), createBase(1_900)),
+                List.of(createBase(100), createBase(1_500), createBase(3_600_000)))) {
+            assertEquals(bases, pruneBases(bases));
+        }
+    }
+
     private List<Base> pruneBases(List<Base> bases) {
+        return pruneBases(bases, NOW_MS);
+    }
+
+    private List<Base> pruneBases(List<Base> bases, long workerTimeMs) {
+        RetentionPeriod period =
+                new RetentionPeriod(Math.min(NOW_MS, workerTimeMs) - RETENTION_MS, NOW_MS, RETENTION_MS);
         CatalogEditor editor = new CatalogEditor(StreamCatalog.EMPTY);
         editor.addChain(new Chain(0, 0, List.of(), 0, bases, List.of(), null));
-        editor.pruneChains(HORIZON_MS, NOW_MS, Long.MAX_VALUE, damage);
+        editor.pruneChains(period, workerTimeMs, Long.MAX_VALUE, damage);
         return editor.getOpenChain(0).bases();
     }
 
     private static Base createBase(long timeMs) {
+        return createBase(timeMs, timeMs);
+    }
+
+    private static Base createBase(long timeMs, long createdMs) {
         FileEntry file = new FileEntry("slice-0/bases/" + timeMs + "/shard-0.scan", new FileDigest(1, 0));
-        return new Base(new ShardFiles(0, file, file), 0, timeMs, timeMs, 0, 0);
+        return new Base(new ShardFiles(0, file, file), 0, timeMs, createdMs, 0, 0);
     }
 }
