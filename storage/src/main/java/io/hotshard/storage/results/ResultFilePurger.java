@@ -8,11 +8,15 @@ import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Copies result files without the results that a {@link ResultFilter} omits, in bounded steps. Shard thread only. */
@@ -23,6 +27,10 @@ final class ResultFilePurger {
     private static final int MAX_FILES_PER_STEP = 64;
 
     private final FileAllocator allocator;
+
+    /** The due files whose copy has failed. They wait until no other file is due. */
+    private final Set<ResultFile> failedFiles = new HashSet<>();
+
     private int runningTaskCount;
 
     ResultFilePurger(FileAllocator allocator) {
@@ -64,17 +72,24 @@ final class ResultFilePurger {
                         onTaskEnded.run();
                     },
                     () -> {
+                        failedFiles.add(source);
                         target.release();
                         onTaskEnded.run();
                     });
         }
     }
 
-    private static List<ResultFile> selectSources(Stream<ResultFile> files, ResultFilter filter, long overdueFloorMs) {
+    private List<ResultFile> selectSources(Stream<ResultFile> files, ResultFilter filter, long overdueFloorMs) {
+        Set<ResultFile> dueFiles = files.filter(file -> isDue(file, filter, overdueFloorMs))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        failedFiles.retainAll(dueFiles);
+        if (failedFiles.size() == dueFiles.size()) {
+            failedFiles.clear();
+        }
         List<ResultFile> sources = new ArrayList<>();
         int blockCount = 0;
-        for (ResultFile file : files.filter(file -> isDue(file, filter, overdueFloorMs))
-                .distinct()
+        for (ResultFile file : dueFiles.stream()
+                .filter(file -> !failedFiles.contains(file))
                 .limit(MAX_FILES_PER_STEP)
                 .toList()) {
             if (blockCount < MAX_BLOCKS_PER_STEP) {

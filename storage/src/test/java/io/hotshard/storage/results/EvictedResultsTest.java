@@ -129,6 +129,34 @@ final class EvictedResultsTest {
         assertEquals(1, results.getFiles().size());
     }
 
+    @Test
+    void purgesOtherFilesWhileAWholeStepIsUnreadable() throws IOException {
+        addFiles(70);
+        List<ResultFile> files = List.copyOf(results.getFiles());
+        for (ResultFile file : files.subList(0, files.size() - 1)) {
+            fileSystem.failReads(file.getFile().getName());
+        }
+        ResultFilePurger purger = new ResultFilePurger(fileAllocator);
+        List<ResultFile> dueFiles = new ArrayList<>(files);
+        Runnable runSteps = () -> {
+            for (int stepCount = 0; stepCount < 10; stepCount++) {
+                purger.startStep(
+                        dueFiles.stream(),
+                        ResultFilter.NONE,
+                        Long.MAX_VALUE,
+                        copies -> dueFiles.removeAll(copies.keySet()));
+                disk.runUntilIdle();
+            }
+        };
+
+        runSteps.run();
+        assertEquals(files.subList(0, files.size() - 1), dueFiles);
+
+        fileSystem.cancelReadFailures();
+        runSteps.run();
+        assertEquals(List.of(), dueFiles);
+    }
+
     private FilteredFiles installFilter() {
         FilteredFiles filteredFiles =
                 new FilteredFiles(disk, HASH_SEED, FILTER_BYTES, () -> results.setFilter(filters.getLast()));
