@@ -40,6 +40,7 @@ final class DiskMonitor implements TransferAdmission {
     private final int shardId;
     private final long reserveBytes;
     private final SegmentedLog log;
+    private final RetainedLogDater dater;
     private final ShardStore store;
     private final Disk disk;
     private final DiskBudget budget;
@@ -87,6 +88,7 @@ final class DiskMonitor implements TransferAdmission {
         this.shardId = shardId;
         this.reserveBytes = reserveBytes;
         this.log = log;
+        this.dater = new RetainedLogDater(log.getRetainedLog());
         this.store = store;
         this.disk = disk;
         this.budget = budget;
@@ -253,17 +255,10 @@ final class DiskMonitor implements TransferAdmission {
         }
     }
 
-    /** This node's wall clock alone expires nothing, because it can be wrong. While a voter is down, no time may be confirmed. */
     private void expireRetainedLog() {
         long monotonicMs = TimeUnit.NANOSECONDS.toMillis(nowNs);
-        long confirmedTimeMs = confirmedClock.getAsLong();
         RetainedLog retained = log.getRetainedLog();
-        if (confirmedTimeMs == Replica.UNKNOWN_TIME) {
-            retained.dateRecoveredSegments(monotonicMs, Math.min(batchTimeMs, wallClock.getAsLong()), batchTimeMs);
-        } else {
-            retained.dateRecoveredSegments(monotonicMs, confirmedTimeMs, batchTimeMs);
-            retained.finishDating();
-        }
+        dater.dateSegments(monotonicMs, wallClock.getAsLong(), confirmedClock.getAsLong(), batchTimeMs);
         if (overdueLoans != null) {
             overdueLoans.updatePins(monotonicMs, retention.durationMs());
         }

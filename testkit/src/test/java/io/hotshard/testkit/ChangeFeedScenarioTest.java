@@ -81,6 +81,23 @@ final class ChangeFeedScenarioTest {
     }
 
     @Test
+    void refusesReadsWithoutExpiringTheCursorWhileRetainedFilesAreUnreadable() throws IOException {
+        RangeCursor cursor = locatePresent(false);
+        overwriteRow(300);
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        int openCount = follower.getOpenCount();
+        follower.failReads("retained-");
+
+        var refusal = assertInstanceOf(ChangeMessage.Failure.class, readPage(follower, cursor, SourceCost.FOLLOWER));
+        assertEquals(ErrorCode.UNAVAILABLE, refusal.error().code());
+        follower.getFiles().cancelReadFailures();
+
+        var page = assertInstanceOf(ChangeMessage.Page.class, readPage(follower, cursor, SourceCost.FOLLOWER));
+        assertTrue(page.changes().length > 0);
+        assertEquals(openCount, follower.getOpenCount());
+    }
+
+    @Test
     void reportsNoLossBecauseOfBatchesThatADeposedLeaderCannotCommit() {
         RangeCursor cursor = locatePresent(false);
         ReplicaHost leader = scenario.getLeader(HOME);

@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches all files of all nodes for a deleted value, to check the bounds in docs/operate/import.md. */
@@ -139,6 +140,27 @@ final class ErasureScenarioTest {
                         .toList());
     }
 
+    /** With three nodes, the shard has no leader after the first restart. */
+    @ParameterizedTest(name = "nodeCount={0} offsetMs={1}")
+    @CsvSource({"3, 0", "5, 0", "3, " + MONTH_MS})
+    void keepsAndErasesRetainedLogOnTimeDespiteRestartsWhileAnotherNodeIsDown(int nodeCount, long offsetMs) {
+        // Once the results have expired, the shard logs no batch.
+        startCluster(nodeCount, nodeCount, 5_000, CHANGE_RETENTION_MS);
+        retainValueOnNode2();
+        cluster.runFor(MARGIN_MS);
+        test.getNode(1).crashProcess(false);
+        test.getNode(2).setWallOffsetMs(offsetMs);
+
+        for (int elapsedMs = MARGIN_MS; elapsedMs < CHANGE_RETENTION_MS + 3 * MARGIN_MS; elapsedMs += 2 * MARGIN_MS) {
+            assertTrue(elapsedMs > CHANGE_RETENTION_MS || hasRetainedValueOnNode2(), "elapsedMs=" + elapsedMs);
+            test.getNode(2).crashProcess(false);
+            test.getNode(2).startProcess();
+            cluster.runFor(2 * MARGIN_MS);
+        }
+
+        assertFalse(hasRetainedValueOnNode2());
+    }
+
     @Test
     void erasesValueWhileAllNodesRestartOften() {
         startCluster(3, 3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
@@ -220,12 +242,7 @@ final class ErasureScenarioTest {
 
     /** Steps the clock of node 2 right after it has compacted the value, and restarts that node twice. */
     private void assertRetentionAfterClockStep(long offsetMs) {
-        executeCall(INCREMENT, partitionId, 0, VALUE);
-        executeCall(DELETE, partitionId, 0, "");
-        for (int elapsedMs = 0; !hasRetainedValueOnNode2(); elapsedMs += 1000) {
-            requireState(elapsedMs < BOUND_MS, "node 2 has retained no file");
-            cluster.runFor(1000);
-        }
+        retainValueOnNode2();
         test.getNode(2).setWallOffsetMs(offsetMs);
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             cluster.runFor((CHANGE_RETENTION_MS - MARGIN_MS) / 2);
@@ -235,6 +252,15 @@ final class ErasureScenarioTest {
         }
         cluster.runFor(2 * MARGIN_MS);
         assertFalse(hasRetainedValueOnNode2());
+    }
+
+    private void retainValueOnNode2() {
+        executeCall(INCREMENT, partitionId, 0, VALUE);
+        executeCall(DELETE, partitionId, 0, "");
+        for (int elapsedMs = 0; !hasRetainedValueOnNode2(); elapsedMs += 1000) {
+            requireState(elapsedMs < BOUND_MS, "node 2 has retained no file");
+            cluster.runFor(1000);
+        }
     }
 
     private boolean hasRetainedValueOnNode2() {

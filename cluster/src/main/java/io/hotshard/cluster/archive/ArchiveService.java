@@ -71,7 +71,7 @@ public final class ArchiveService {
                         entries -> {
                             onReply.accept(
                                     entries.isEmpty() && admission.hasRefused()
-                                            ? new Refusal("the replica " + ReadAdmission.REFUSAL)
+                                            ? new Refusal("the replica " + admission.getRefusalReason())
                                             : new LogChunk(entries, readableIndex));
                             admission.releaseBytes();
                         });

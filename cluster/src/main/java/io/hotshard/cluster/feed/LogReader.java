@@ -66,7 +66,11 @@ public record LogReader(Replica replica, SegmentedLog log, ReadRetrier retrier) 
             log.readEntries(
                     afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead, () -> retrier.scheduleRetry(retry));
         } else {
-            log.getRetainedLog().readEntries(afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead);
+            // The reader tries another replica. No commit needs this file, so even a lasting fault restarts nothing.
+            log.getRetainedLog().readEntries(afterIndex + 1, maxBytes, admission::tryAdmitBytes, onPartRead, () -> {
+                admission.recordReadError();
+                onRead.accept(entries);
+            });
         }
     }
 }

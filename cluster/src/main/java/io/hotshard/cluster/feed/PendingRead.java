@@ -166,7 +166,7 @@ final class PendingRead {
             };
             if (entries.isEmpty() && admission.hasRefused()) {
                 // An empty page would reset the timeout of a consumer whose previous request still holds the lease.
-                onEncoded.accept(encodeFailure(source.createRefusal(ReadAdmission.REFUSAL)));
+                onEncoded.accept(encodeFailure(source.createRefusal(admission.getRefusalReason())));
             } else if (entries.isEmpty() && steps.isEmpty()) {
                 onEncoded.accept(encoder.get());
             } else {

@@ -2,6 +2,8 @@ package io.hotshard.storage.log;
 
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.DamagedFileException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ public final class RetainedLog {
 
     private final Disk disk;
     private final SpareFiles spareFiles;
+    private final TimeMarker timeMarker;
     private final NavigableMap<Long, RetainedSegment> segmentsByFirstIndex = new TreeMap<>();
 
     /** The segments whose compaction is not yet durable. */
@@ -41,6 +44,9 @@ public final class RetainedLog {
     /** The segments of earlier openings, until {@link #finishDating}. */
     private final Set<RetainedSegment> undatedSegments = new HashSet<>();
 
+    /** Repeated failures to read it are not logged. */
+    private @Nullable RetainedSegment lastUnreadableSegment;
+
     private long sizeBytes;
     private long renamingBytes;
     private boolean enabled;
@@ -50,6 +56,7 @@ public final class RetainedLog {
     RetainedLog(Disk disk, SpareFiles spareFiles) throws IOException {
         this.disk = disk;
         this.spareFiles = spareFiles;
+        this.timeMarker = new TimeMarker(disk);
         for (String fileName : disk.getFileSystem().listFiles()) {
             RetainedSegment segment = RetainedSegment.describeFile(disk.getFileSystem(), fileName);
             if (segment != null) {
@@ -75,6 +82,10 @@ public final class RetainedLog {
         wallTimeMs = newWallTimeMs;
     }
 
+    public TimeMarker getTimeMarker() {
+        return timeMarker;
+    }
+
     public long getSizeBytes() {
         return sizeBytes;
     }
@@ -92,8 +103,17 @@ public final class RetainedLog {
                         .anyMatch(segment -> segment.firstIndex() <= index && index <= segment.lastIndex());
     }
 
-    /** Reads like {@link Log#readEntries}. The list is empty if the segment is absent, damaged or being renamed. */
-    public void readEntries(long fromIndex, int maxBytes, IntPredicate admitsBytes, Consumer<List<LogEntry>> onRead) {
+    /**
+     * Reads like {@link Log#readEntries}. The list is empty if the segment is absent, damaged or being renamed.
+     *
+     * @param onReadError runs instead of onRead after any other failure. That can be temporary, so the segment stays.
+     */
+    public void readEntries(
+            long fromIndex,
+            int maxBytes,
+            IntPredicate admitsBytes,
+            Consumer<List<LogEntry>> onRead,
+            Runnable onReadError) {
         RetainedSegment segment = findSegment(fromIndex);
         boolean isReadable = segment != null && !convertingSegments.contains(segment);
         Disk.Task<Runnable> read = files -> {
@@ -102,10 +122,21 @@ public final class RetainedLog {
                         ? Objects.requireNonNull(segment).readEntries(files, fromIndex, maxBytes, admitsBytes)
                         : List.of();
                 return () -> onRead.accept(entries);
+            } catch (DamagedFileException
+                    | SegmentRead.DamagedRecordException
+                    | EOFException
+                    | NoSuchFileException error) {
+                return () -> {
+                    handleDamage(Objects.requireNonNull(segment), error);
+                    onRead.accept(List.of());
+                };
             } catch (IOException error) {
                 return () -> {
-                    handleReadError(Objects.requireNonNull(segment), error);
-                    onRead.accept(List.of());
+                    if (!Objects.equals(segment, lastUnreadableSegment)) {
+                        LOGGER.warn("Cannot read a file of changes in {}: {}", disk.getFileSystem(), error.toString());
+                        lastUnreadableSegment = segment;
+                    }
+                    onReadError.run();
                 };
             }
         };
@@ -296,9 +327,9 @@ public final class RetainedLog {
     }
 
     /** A read also fails if its segment has been released meanwhile. */
-    private void handleReadError(RetainedSegment segment, IOException error) {
+    private void handleDamage(RetainedSegment segment, IOException error) {
         if (segment.equals(findSegment(segment.firstIndex()))) {
-            LOGGER.warn("Releasing an unreadable file of changes in {}: {}", disk.getFileSystem(), error.toString());
+            LOGGER.warn("Releasing a damaged file of changes in {}: {}", disk.getFileSystem(), error.toString());
             releaseSegment(segment);
         }
     }

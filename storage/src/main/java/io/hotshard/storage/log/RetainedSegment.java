@@ -2,6 +2,7 @@ package io.hotshard.storage.log;
 
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.FileSystem.OpenFile;
+import io.hotshard.storage.files.DamagedFileException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -79,7 +80,7 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
         }
         SegmentHeader header = SegmentHeader.read(files, getFileName());
         if (header == null || !areOffsetsValid(offsets)) {
-            throw new IOException(getFileName() + " has a damaged header or offset");
+            throw new DamagedFileException(getFileName(), "its header or an offset is invalid");
         }
         int count = 1;
         while (count < offsets.length - 1 && offsets[count + 1] - offsets[0] <= maxBytes) {
@@ -92,7 +93,7 @@ record RetainedSegment(long firstIndex, long lastIndex, int endOffset, long time
                         getFileName(), header.sequence(), Arrays.copyOf(offsets, count), offsets[count])
                 .readEntries(files);
         if (IntStream.range(0, count).anyMatch(index -> entries.get(index).index() != fromIndex + index)) {
-            throw new IOException(getFileName() + " has other entries than those from index=" + fromIndex);
+            throw new DamagedFileException(getFileName(), "it has other entries than those from index=" + fromIndex);
         }
         return entries;
     }

@@ -21,6 +21,7 @@ class RetainedLogTest {
     private static final int SEGMENT_BYTES = 4096;
 
     private final MemoryFileSystem files = new MemoryFileSystem(1);
+    private int readErrorCount;
     private ManualDisk disk = new ManualDisk(files);
     private SegmentedLog log = openLog(SEGMENT_BYTES);
 
@@ -163,6 +164,19 @@ class RetainedLogTest {
     }
 
     @Test
+    void keepsASegmentAfterAReadError() throws IOException {
+        appendEntries(1, 50, 200);
+        compactLog();
+        files.failReads("retained-1-16-3947-7");
+
+        assertEquals(List.of(), readEntries(1, 1000));
+        files.cancelReadFailures();
+
+        assertEquals(4, readEntries(1, 1000).size());
+        assertEquals(1, readErrorCount);
+    }
+
+    @Test
     void continuesWithoutADeletedFile() throws IOException {
         appendEntries(1, 50, 200);
         compactLog();
@@ -238,7 +252,7 @@ class RetainedLogTest {
 
     private List<LogEntry> readEntries(long fromIndex, int maxBytes) {
         List<LogEntry> entries = new ArrayList<>();
-        log.getRetainedLog().readEntries(fromIndex, maxBytes, _ -> true, entries::addAll);
+        log.getRetainedLog().readEntries(fromIndex, maxBytes, _ -> true, entries::addAll, () -> readErrorCount++);
         disk.runUntilIdle();
         return entries;
     }
