@@ -143,7 +143,7 @@ public abstract class AbstractTransactionContext implements TransactionContext {
     public final <R extends Record> List<R> scan(
             Table<R> table, Object partitionId, @Nullable Object firstKey, @Nullable Object secondKey, int limit) {
         requireKeyCount(table, 2);
-        return secondKey == null
+        return secondKey == null || (firstKey == null && secondKey.equals(Long.MIN_VALUE))
                 ? scan(table, partitionId, firstKey, limit)
                 : scanFromKeys(table, partitionId, new @Nullable Object[] {firstKey, secondKey}, limit);
     }

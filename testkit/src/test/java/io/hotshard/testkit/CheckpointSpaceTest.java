@@ -14,6 +14,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.SystemFunctions;
+import io.hotshard.api.SystemFunctions.DeletionStep;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.backup.BackupMessage.OpenSession;
 import io.hotshard.replication.ReplicaStatus.Role;
@@ -124,6 +126,22 @@ final class CheckpointSpaceTest {
         assertEquals(1, sendCall(READ, 0, 1, 0).awaitCount());
         checkNoReplicaReopened();
         scenario.checkConvergence();
+    }
+
+    @Test
+    void acceptsAStepOfAPartitionDeletionThatDeletesNothing() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        fillDisks();
+        long emptyPartitionId =
+                Scenario.getNeighborId(scenario.getCounterId(HOME, 0).partitionId(), 1);
+
+        assertTrue(scenario.cluster
+                .getRequests()
+                .executeRequest(
+                        SystemFunctions.DELETE_ROWS, DeletionStep.createFirstStep(PARTITION, emptyPartitionId, null))
+                .requireResult()
+                .isOk());
     }
 
     @Test

@@ -85,6 +85,7 @@ final class ObjectKeyTest {
 
             runInHome(cluster, context -> {
                 List<Label> page = context.scan(LABELS, HOME, null, null, 5);
+                assertEquals(page, context.scan(LABELS, HOME, null, Long.MIN_VALUE, 5));
                 for (;
                         page.size() == 5;
                         page = context.scan(

@@ -118,6 +118,19 @@ final class SystemFunctionsTest {
     }
 
     @Test
+    void defersRowsAfterReadingManyStoredBytes() {
+        List<Label> rows = IntStream.range(0, 750)
+                .mapToObj(index -> new Label("a", "x".repeat(255), index, 0))
+                .toList();
+        importRows(LABELS, ConflictPolicy.FAIL, rows);
+
+        ImportResult result = call(IMPORT_ROWS, createBatch(LABELS, ConflictPolicy.SKIP, rows));
+
+        assertEquals(750, result.counts().identicalCount() + result.deferredIndexes().length);
+        assertTrue(result.deferredIndexes().length > 0);
+    }
+
+    @Test
     void appliesEachPolicyToRepeatedKeysInOrder() {
         List<Account> rows = List.of(new Account("a", 1), new Account("a", 1), new Account("a", 2));
 

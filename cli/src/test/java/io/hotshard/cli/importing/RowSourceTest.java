@@ -177,7 +177,18 @@ final class RowSourceTest {
         assertError(
                 "line 100002, column 2",
                 () -> readRows(openCsv((HEADER + "1,a,b\r\n".repeat(100_000) + "1").getBytes(UTF_8), UTF_8)));
-        assertError("line 2: the line exceeds", () -> readRows(openJsonLines(JSON_LINE + "\n" + "[".repeat(3 << 20))));
+        assertError(
+                "line 2: the line exceeds",
+                () -> readRows(openJsonLines(JSON_LINE + "\n" + "[".repeat(JsonLinesSource.MAX_LINE_BYTES))));
+    }
+
+    @Test
+    void readsALineThatExceedsAChunk() throws Exception {
+        String longLine = "{" + " ".repeat(5 << 20) + JSON_LINE.substring(1);
+
+        assertEquals(
+                readRows(openJsonLines((JSON_LINE + "\n").repeat(100_002))),
+                readRows(openJsonLines(JSON_LINE + "\n" + longLine + "\n" + (JSON_LINE + "\n").repeat(100_000))));
     }
 
     private static void assertError(String expectedText, Executable action) {

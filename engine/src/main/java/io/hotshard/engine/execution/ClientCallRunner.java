@@ -2,6 +2,7 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.InvalidCall;
@@ -136,12 +137,17 @@ final class ClientCallRunner {
         } else if (status == Status.REFUSED) {
             requests.refuseCall(call, result);
             parkedCalls.removeCall(call);
-        } else if (logRefusal != null && (status != Status.OK || writeApplier.measureLocalGrowthBytes() >= 0)) {
+        } else if (logRefusal != null && (status != Status.OK || !isDeletion(call))) {
             parker.refuseCall(call, logRefusal);
         } else if (status != Status.OK || tryApplyWrites(call)) {
             requests.completeCall(call, result);
             parkedCalls.removeCall(call);
         }
+    }
+
+    /** A step of a partition's deletion can find nothing to delete, and must still lead to the next. */
+    private boolean isDeletion(ClientCall call) {
+        return writeApplier.measureLocalGrowthBytes() < 0 || call.function.equals(SystemFunctions.DELETE_ROWS);
     }
 
     /** Returns false if call was refused or parked instead. */

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * here, so each call makes progress however many rows are on loan. See journal/design/import.md.
  */
 final class RowImporter {
+    /** Bounds the decoding of stored rows, which can be much larger than the call's. */
+    private static final int MAX_STORED_BYTES = 160 * 1024;
+
     private final Transaction transaction;
     private final ShardMetadata metadata;
     private final Table<?> table;
@@ -44,14 +47,18 @@ final class RowImporter {
         metadata.skipIdsOfOtherClusters();
         ByteReader rows = new ByteReader(batch.rows());
         Conflict conflict = null;
+        int storedBytes = 0;
         for (int index = 0; rows.hasRemaining() && conflict == null && !transaction.hasMissingRows(); index++) {
             long partitionId = rows.readSignedVarLong();
             long firstKey = rows.readSignedVarLong();
             long secondKey = rows.readSignedVarLong();
             int length = rows.readLength();
             value.wrap(batch.rows(), rows.skipBytes(length), length);
-            if (index == 0 || transaction.isRowPresent(table, partitionId, firstKey, secondKey)) {
+            if (index == 0
+                    || (storedBytes < MAX_STORED_BYTES
+                            && transaction.isRowPresent(table, partitionId, firstKey, secondKey))) {
                 conflict = importRow(index, partitionId, firstKey, secondKey);
+                storedBytes += currentValue.getLength();
             } else {
                 deferredIndexes.add(index);
             }
