@@ -44,14 +44,14 @@ class Load:
             try:
                 reply = self.cluster.call_function(self.name, arguments, connection=connection, request_id=create_request_id())
             except (OSError, http.client.HTTPException, ValueError) as error:
-                reply = {"code": type(error).__name__}
+                reply = {"error": type(error).__name__}
                 connection = self.cluster.open_connection(random.choice(node_ids))
                 time.sleep(0.05)
             self.latencies_ms.append(round(1000 * (time.monotonic() - start_time)))
             if reply.get("status") == "OK":
                 self.commits.append((arguments["bookId"], reply["position"], int(reply["transactionId"])))
             else:
-                self.error_counts[str(reply.get("code") or reply)[:120]] += 1
+                self.error_counts[str(reply.get("error") or reply)[:120]] += 1
 
     def stop_load(self):
         self.stop_event.set()
