@@ -3,6 +3,7 @@ package io.hotshard.cluster;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ChangedRows;
 import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.storage.disk.ReadRetrier;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.log.SegmentedLog;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class CheckpointScheduler {
 
     private final Replica replica;
     private final SegmentedLog log;
+    private final ReadRetrier retrier;
     private final ShardStore store;
     private final long minIntervalBytes;
     private final double intervalFactor;
@@ -57,6 +59,7 @@ final class CheckpointScheduler {
     CheckpointScheduler(
             Replica replica,
             SegmentedLog log,
+            ReadRetrier retrier,
             ShardStore store,
             long minIntervalBytes,
             double intervalFactor,
@@ -64,6 +67,7 @@ final class CheckpointScheduler {
             DiskMonitor disk) {
         this.replica = replica;
         this.log = log;
+        this.retrier = retrier;
         this.store = store;
         this.minIntervalBytes = minIntervalBytes;
         this.intervalFactor = intervalFactor;
@@ -179,7 +183,7 @@ final class CheckpointScheduler {
                     || disk.willCheckpointFit()) {
                 return false;
             }
-            planner = new IncrementPlanner(log, checkpointIndex, endIndex);
+            planner = new IncrementPlanner(log, retrier, checkpointIndex, endIndex);
             planDeadlineNs = nowNs + PLAN_TIMEOUT_NS;
         }
         planner.continueReading();

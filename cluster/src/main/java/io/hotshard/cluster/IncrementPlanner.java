@@ -4,6 +4,7 @@ import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ChangedRows;
+import io.hotshard.storage.disk.ReadRetrier;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.log.SegmentedLog;
@@ -23,6 +24,7 @@ final class IncrementPlanner implements EffectSink {
     private static final long MAX_KEY_MEMORY_BYTES = 64L << 20;
 
     private final SegmentedLog log;
+    private final ReadRetrier retrier;
     private final long checkpointIndex;
     private final long endIndex;
     private final ChangedRows changes = new ChangedRows();
@@ -33,8 +35,9 @@ final class IncrementPlanner implements EffectSink {
     private boolean closed;
 
     /** endIndex must be committed and applied. */
-    IncrementPlanner(SegmentedLog log, long checkpointIndex, long endIndex) {
+    IncrementPlanner(SegmentedLog log, ReadRetrier retrier, long checkpointIndex, long endIndex) {
         this.log = log;
+        this.retrier = retrier;
         this.checkpointIndex = checkpointIndex;
         this.endIndex = endIndex;
         this.nextIndex = checkpointIndex + 1;
@@ -49,14 +52,18 @@ final class IncrementPlanner implements EffectSink {
         if (!reading && nextIndex <= endIndex) {
             reading = true;
             int partBytes = Math.min(MAX_PART_BYTES, log.getSegmentBytes() / MIN_PARTS_PER_SEGMENT);
-            log.readEntries(nextIndex, partBytes, entries -> {
-                reading = false;
-                if (!closed && !entries.isEmpty()) {
-                    addPart(entries.stream()
-                            .filter(entry -> entry.index() <= endIndex)
-                            .toList());
-                }
-            });
+            log.readEntries(
+                    nextIndex,
+                    partBytes,
+                    entries -> {
+                        reading = false;
+                        if (!closed && !entries.isEmpty()) {
+                            addPart(entries.stream()
+                                    .filter(entry -> entry.index() <= endIndex)
+                                    .toList());
+                        }
+                    },
+                    () -> retrier.scheduleRetry(() -> reading = false));
         }
     }
 

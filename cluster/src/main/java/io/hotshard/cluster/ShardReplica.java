@@ -164,15 +164,16 @@ public final class ShardReplica implements AutoCloseable {
             // An arbiter does not poll its DiskMonitor. Its checkpoint is smaller than the entries that it replaces.
             replica.setTransferAdmission(disk);
         }
+        this.readRetrier = new DelayedReadRetrier(replica);
         this.checkpoints = new CheckpointScheduler(
                 replica,
                 log,
+                readRetrier,
                 store,
                 options.minCheckpointIntervalBytes(),
                 environment.random().nextDouble(1, 1.5),
                 environment.diskBudget(),
                 disk);
-        this.readRetrier = new DelayedReadRetrier(replica);
         store.getResults().setScanRetrier(readRetrier);
         this.resultPurges = new ResultPurgeScheduler(replica, log, store, disk, options.resultRetentionMs());
         this.changes = new ChangeService(
