@@ -19,7 +19,7 @@ Only the last was built. The others' numbers are computed from earlier measureme
 ## Design
 
 - The name of a `retained-*` file holds its indexes and time, so an opening reads none of it. Replication and recovery ignore these files. They may have gaps,
-  and an unreadable or deleted one is just released.
+  and a damaged or deleted one is just released.
 - Groups above 128 KiB normally get no prewritten files, and relied on reused ones. `SpareFiles` now prewrites as many files as retention has withheld.
 - The limit is a quarter of the **spare** space, retained files included. The first design said a quarter of the capacity, with which five nodes on one disk would
   fill it. Now N nodes leave 3/(N+3) of it, and the limit shrinks as rows and checkpoints grow. A node's oldest file goes first (`RetentionBudget`),

@@ -9,7 +9,7 @@ the directory's leader shows the shard as spare (`SpareShardObserver`). A cut in
 
 A spare shard can still hold a borrowed row with a committed change. So a period needs owners without a loan to it, and a cut checks that again for the other slices.
 
-**What remains.** If the directory changed while no worker ran, the shard can have been used. That downtime is restorable only once its nodes return.
+**What remains.** If the shard's record in the directory changed while no worker ran, the shard can have been used. That downtime is restorable only once its nodes return.
 
 **Cost.** Two trailing fields of the catalog, which 0.4.0 ignores. While a spare shard is unreachable, the worker writes a checkpoint each second.
 

@@ -8,7 +8,7 @@ later, long after `changeRetentionMs`. In the simulator, a clock that stepped ah
 **Cause.** A retained file was dated and expired by the node's wall clock, and only the first file was tested.
 
 **Fix.** A file that was compacted since the opening ages by the monotonic clock. Its name has the time that the shard's majority confirmed, and an opening derives the age from that, once.
-Until a time is confirmed, the earlier of the node's clock and the last batch's time applies. A time in the future, as release 0.4.0 can have written, counts as that of the last batch. An expired file takes all earlier ones with it.
+Until a time is confirmed, the earlier of the node's clock and [the time that the replica has reached](restarts-renew-retained-log.md) applies. A time in the future, as release 0.4.0 can have written, counts as that of the last batch. An expired file takes all earlier ones with it.
 
 **Cost.** None measured. The names keep their format.
 

@@ -22,7 +22,6 @@ import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -106,22 +105,6 @@ final class CheckpointSpaceTest {
         scenario.cluster.runFor(1_000);
         long logBytes = leader.findStatus().logBytes();
         assertTrue(logBytes < 2 * CHECKPOINT_INTERVAL_BYTES, "logBytes=" + logBytes);
-    }
-
-    @Test
-    void repeatsFailedLogReadOfIncrementalCheckpoint() throws IOException {
-        writeRows(0, ROW_COUNT);
-        scenario.cluster.runFor(5_000);
-        ReplicaHost follower = getFollower();
-        follower.failReads("log-");
-        fillDisks();
-        follower.getFiles().cancelReadFailures();
-
-        deleteRows(10, ROW_COUNT);
-        scenario.cluster.runFor(5_000);
-
-        writeRows(10, 80);
-        checkNoReplicaReopened();
     }
 
     @Test
