@@ -38,9 +38,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +132,30 @@ final class ArchiveFaultTest {
             }
         }
         assertTrue(refusalCount > 0);
+    }
+
+    @Test
+    void takesNoEarlierCutIfReadsStartToFailBesideAMissingObject() throws IOException {
+        restartWorker();
+        archiveIncrements(5);
+        objects.remove(objects.lowerKey(objects.lastKey()));
+        long endMs = archive.readStatus().restorableIntervals().getLast().endMs();
+        Set<String> names = objects.descendingKeySet().stream().skip(1).limit(3).collect(Collectors.toSet());
+
+        for (int maxReadCount = 0; maxReadCount < 30; maxReadCount++) {
+            AtomicInteger remainingCount = new AtomicInteger(maxReadCount);
+            ObjectStore store = wrapMethod(ObjectStore.class, archive.store, "readObject", (arguments, call) -> {
+                if (names.contains((String) arguments[0]) && remainingCount.getAndDecrement() <= 0) {
+                    throw new UnreadableObjectException((String) arguments[0], "is unreadable");
+                }
+                return call.call();
+            });
+            try (ArchiveCut cut = Archive.openArchive(store).openCut(null, SimulatedArchive.READER)) {
+                assertEquals(endMs, cut.getTimeMs(), "maxReadCount=" + maxReadCount);
+            } catch (IOException e) {
+                assertTrue(e.getMessage().contains("object="), e.getMessage());
+            }
+        }
     }
 
     /** A standby would take over while the log's step waits. */

@@ -74,7 +74,7 @@ final class ChainSplitter {
             try {
                 objectsBySequence.put(sequence, head.stream().readHeader(sequence));
             } catch (DamagedObjectException e) {
-                damage.recordDamage(e.getObjectName());
+                damage.recordFailure(e);
                 sequence--;
             }
         }
