@@ -247,6 +247,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [HTTP requests evaded admission, or got no timely response](bugs/clients/http-edge-cases.md)
 - [HTTP batches held memory without a limit](bugs/clients/http-memory.md)
 - [A cold front end charged its JSON parsing to the application](bugs/clients/json-parsing-counts-as-cpu-time.md)
+- [Large calls to an unavailable shard delayed a TypeScript client's other calls](bugs/clients/large-typescript-calls-delay-small-ones.md)
 - [Timeouts under overload made every client request the directory](bugs/clients/timeouts-request-directory.md)
 - [A half-close over TLS drops the response](bugs/clients/tls-half-close.md)
 - [Commands and clients kept the nodes of their start](bugs/clients/tools-keep-initial-nodes.md)
@@ -335,15 +336,23 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [The feed split and reordered transactions on borrowed rows](bugs/feed/borrowed-rows-split-and-reorder-transactions.md)
 - [The feed reported one write twice](bugs/feed/cached-row-repeats-a-put.md)
+- [Kafka tasks beyond the limit of streams never delivered](bugs/feed/consumers-wait-for-a-stream-for-ever.md)
+- [A cursor needed access to a table that the consumer omitted](bugs/feed/cursor-needs-token-for-omitted-table.md)
 - [A stream that was cut looked complete](bugs/feed/cut-stream-looks-complete.md)
+- [Consumers on a dead host kept their streams](bugs/feed/dead-consumers-keep-their-streams.md)
 - [The Java feed skipped a page after an `Error` in its decoding](bugs/feed/error-in-decoding-skips-a-page.md)
 - [The order-sync example did not confirm an order that it first saw refunded](bugs/feed/example-skips-refunded-order.md)
 - [`--exit-when-idle` ended before an acknowledged change](bugs/feed/exit-before-an-acknowledged-change.md)
 - [With JsonConverter, a deletion was no tombstone](bugs/feed/kafka-deletion-is-no-tombstone.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
+- [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)
+- [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
 - [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
 - [A lent row of another table stopped the feed](bugs/feed/loan-of-other-table-stops-the-feed.md)
+- [A default nginx withheld the end of a page](bugs/feed/nginx-buffers-the-feed.md)
+- [The feed stalled without a direct route to a leader](bugs/feed/no-route-to-a-leader.md)
 - [An open loan expired a cursor that had missed nothing](bugs/feed/open-loan-expires-a-current-cursor.md)
+- [order-sync waited without a deadline for a lock and for a response](bugs/feed/order-sync-waits-without-deadline.md)
 - [An outdated directory made the feed report lost history](bugs/feed/outdated-directory-reports-lost-history.md)
 - [A node that had missed a deploy ended a feed of a new table](bugs/feed/outdated-node-refuses-a-new-table.md)
 - [An owner's failure within a large commit stopped all shards' changes](bugs/feed/owner-failure-in-large-commit-stops-other-shards.md)
@@ -352,6 +361,9 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
 - [The snapshot of an always lent partition was read and discarded repeatedly](bugs/feed/snapshot-of-always-lent-partition-stalls.md)
 - [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
+- [An HTTP stream stayed open without a shard that its node could not reach](bugs/feed/stream-omits-unreachable-shard.md)
+- [The TypeScript feed never used an unlisted node](bugs/feed/typescript-feed-stays-on-listed-nodes.md)
+- [Withheld changes expired before they were deliverable](bugs/feed/withheld-changes-expire.md)
 - [A withheld commit exhausted the consumer's heap](bugs/feed/withheld-commit-exhausts-consumer-heap.md)
 
 ### Loans
@@ -434,6 +446,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The application token could read and write the directory](bugs/operations/directory-access.md)
 - [Equally busy nodes reported unequal loads](bugs/operations/equal-nodes-report-unequal-loads.md)
 - [`export` wrote what an overridden accessor returns](bugs/operations/export-calls-accessors.md)
+- [`reset-expiry-floor` failed while a shard changed its leader](bugs/operations/floor-reset-fails-during-handover.md)
 - [A nearly full cluster could neither grow nor shrink](bugs/operations/full-cluster-cannot-be-resized.md)
 - [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
 - [Two failures in a row erased the hot partition](bugs/operations/hot-partition-forgotten.md)
@@ -442,6 +455,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An idle cluster with hung disks was `HEALTHY`](bugs/operations/idle-cluster-with-hung-disks.md)
 - [`status` called a restart safe while an idle connection was cut](bugs/operations/idle-cut-called-safe.md)
 - [`import` stored 110 of 1,000 rows, and other values than its file had](bugs/operations/import-misreads-tab-separated-files.md)
+- [`import` refused a line that `export` wrote, and failed on large stored rows](bugs/operations/import-refuses-large-rows.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
 - [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
@@ -544,6 +558,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
 - [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)
 - [A retry through another kind of client got REQUEST_ID_CONFLICT](bugs/requests/retry-conflicts-between-clients.md)
+- [The documented start of a scan failed if an integer key followed an object key](bugs/requests/scan-from-null-fails.md)
 - [`scan` ignored the CPU and allocation limits](bugs/requests/scan-ignores-limits.md)
 - [A scan after many writes quarantined its function](bugs/requests/scan-sort-quarantines-function.md)
 - [Scheduled calls never ran after a deploy had changed their home](bugs/requests/scheduled-call-stranded-by-home-change.md)
@@ -565,6 +580,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A full disk and a power loss left a shard without a leader](bugs/storage/discard-blocks-restart.md)
 - [A completely full file system prevented the discard of a checkpoint](bugs/storage/discard-marker-needs-space.md)
 - [A disk task before the detection of removed files dropped the rows in memory](bugs/storage/disk-task-before-detected-removal.md)
+- [A full disk refused `delete-partition`](bugs/storage/full-disk-refuses-delete-partition.md)
 - [Accepted settings kept a node from starting](bugs/storage/large-segment.md)
 - [The log filled a disk for good](bugs/storage/log-fills-disk.md)
 - [A log without its checkpoint was deleted with the only copy of a commit](bugs/storage/log-without-checkpoint-deleted.md)
