@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.storage.log.LogEntry;
@@ -20,7 +21,7 @@ final class IncrementPlannerTest {
     @Test
     void repeatsAFailedRead() throws IOException {
         SegmentedLog log = SegmentedLog.open(disk, 4096, 1);
-        log.append(new LogEntry(1, 1, 0, new byte[0]));
+        log.append(new LogEntry(1, 1, 0, new BatchFormat().takeBatch()));
         log.flush();
         disk.runUntilIdle();
         log.releaseCache(1);
