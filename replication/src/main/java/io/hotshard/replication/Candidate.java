@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Polls the voters with pre-votes, and stands in the next term once a quorum is willing. Votes of the current term
- * still count during the next pre-vote, so an election succeeds even if an fsync outlasts the election timeout. A pre-vote
- * counts until its voter refuses or disconnects, or this candidate stands or yields, so voters need not respond together.
+ * still count during the next pre-vote, so an election succeeds even if an fsync outlasts the election timeout. After one
+ * election timeout, a pre-vote counts until its voter refuses or disconnects, or this candidate stands or yields, so
+ * voters need not respond together.
  */
 final class Candidate implements Role {
     private final ReplicaContext context;
@@ -33,6 +34,9 @@ final class Candidate implements Role {
     /** The members that have answered since the pre-votes were discarded, even with a refusal. */
     private final Set<Integer> respondedNodeIds = new HashSet<>();
 
+    /** Until then each retry needs new pre-votes, so that no outdated one starts an election during an ordinary failover. */
+    private final long preVoteRetentionStartNs;
+
     private boolean preVoteOpen;
     private boolean yieldedToPreferredCandidate;
     private long retryDeadlineNs;
@@ -44,6 +48,7 @@ final class Candidate implements Role {
         preVotes = new VoteResponse[memberNodeIds.size()];
         votes = new VoteResponse[memberNodeIds.size()];
         retryDeadlineNs = context.getNowNs();
+        preVoteRetentionStartNs = context.getNowNs() + context.electionTimeoutNs;
         // The first retries are quick, because another follower may notice the leader's failure a moment later.
         retryDelayNs = context.electionTimeoutNs / 40;
     }
@@ -62,6 +67,9 @@ final class Candidate implements Role {
 
     private void startPreVote() {
         preVoteOpen = true;
+        if (context.getNowNs() < preVoteRetentionStartNs) {
+            discardPreVotes();
+        }
         requestVotes(true);
         handleResponse(context.options.nodeId(), createOwnVote(true));
     }
