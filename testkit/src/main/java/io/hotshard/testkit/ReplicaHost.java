@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,7 @@ final class ReplicaHost {
     /** Flips one bit in every intervalBytes bytes of a file. */
     void flipBits(String name, int intervalBytes) throws IOException {
         everCorrupted = true;
-        int sizeBytes = files.copyFiles().get(name).length;
+        int sizeBytes = Objects.requireNonNull(files.copyFiles().get(name)).length;
         for (long offset = intervalBytes; offset < sizeBytes; offset += intervalBytes) {
             files.flipBit(name, offset * Byte.SIZE);
         }
