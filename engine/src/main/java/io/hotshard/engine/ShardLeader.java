@@ -74,6 +74,13 @@ final class ShardLeader {
     /** About how many buffers and caches {@link #trimBuffersIfIdle} limits. */
     private static final int TRIMMED_BUFFER_COUNT = 10;
 
+    /** The sources of work, in the order of a round. */
+    private enum WorkSource {
+        DUE_CALLS,
+        PARKED_CALLS,
+        NEW_CALLS
+    }
+
     private final int shardId;
     private final Clock clock;
     private final PeerNetwork network;
@@ -109,6 +116,9 @@ final class ShardLeader {
     private boolean hasCurrentTime;
     /** Whether this slice stops at a parked call's planned time. New calls may have arrived after it, so none starts. */
     private boolean isTimeHeld;
+
+    /** Follows the source whose slow call has ended a round, so that the later ones do not starve. */
+    private WorkSource firstSource = WorkSource.DUE_CALLS;
 
     private boolean isExportRound;
     private int groupArgumentBytes;
@@ -526,25 +536,51 @@ final class ShardLeader {
 
     /** Gives each source of work a quantum. Parked calls get the longest, because they hold other shards' rows. */
     private void runRound(long nowNs) {
-        if (executor.getDueCallStartNs() <= nowNs) {
-            executor.queueDueCalls(GROUP_SIZE);
+        WorkSource source = firstSource;
+        firstSource = WorkSource.DUE_CALLS;
+        if (source == WorkSource.DUE_CALLS && !isTimeHeld && executor.getDueCallStartNs() <= nowNs) {
+            startDueCalls(nowNs);
+            if (!canStartCall()) {
+                firstSource = WorkSource.PARKED_CALLS;
+                return;
+            }
+            nowNs = clock.getMonotonicNs();
         }
+        if (source != WorkSource.NEW_CALLS) {
+            resumeParkedCalls(nowNs);
+            if (!canStartCall()) {
+                firstSource = executor.hasOverrun() ? WorkSource.NEW_CALLS : WorkSource.DUE_CALLS;
+                return;
+            }
+        }
+        if (!isTimeHeld) {
+            startNewCalls(nowNs);
+        }
+    }
+
+    private void startDueCalls(long nowNs) {
+        for (int count = 0; count < GROUP_SIZE && canStartCall() && executor.getDueCallStartNs() <= nowNs; count++) {
+            executor.startDueCall(nowNs);
+            if (isQuantumOverdue(count + 1, nowNs + MAX_QUANTUM_NS)) {
+                return;
+            }
+        }
+    }
+
+    private void resumeParkedCalls(long nowNs) {
         boolean prefersNewCalls = cycle.prefersNewCalls(executor.canResumeCall()) && !isTimeHeld && hasNewCalls(nowNs);
         int resumeLimit = prefersNewCalls ? 0 : 2 * GROUP_SIZE;
         executor.prepareAwakenedCalls(resumeLimit);
         for (int count = 0; count < resumeLimit && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
             cycle.recordResumedCall();
-            if (!canStartCall()) {
+            if (!canStartCall() || isQuantumOverdue(count + 1, nowNs + 2 * MAX_QUANTUM_NS)) {
                 return;
             }
-            if (isQuantumOverdue(count + 1, nowNs + 2 * MAX_QUANTUM_NS)) {
-                break;
-            }
         }
-        if (isTimeHeld) {
-            return;
-        }
+    }
+
+    private void startNewCalls(long nowNs) {
         // Pages can fill the batch, so calls get every other round to themselves.
         isExportRound = !isExportRound;
         if (isExportRound) {

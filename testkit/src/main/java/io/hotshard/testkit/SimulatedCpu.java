@@ -288,7 +288,7 @@ final class SimulatedCpu {
         chargeTime(costs.frameNs() + frameBytes * costs.byteNs());
     }
 
-    private void chargeTime(long costNs) {
+    void chargeTime(long costNs) {
         long durationNs = (long) (costNs * costFactor * slowdown);
         busyNs += durationNs;
         busyUntilNs = getTimeNs() + durationNs;

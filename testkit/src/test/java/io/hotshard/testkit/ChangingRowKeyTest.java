@@ -21,8 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Calls compute the key of a borrowed row from values that change while they wait for it. */
 final class ChangingRowKeyTest {
@@ -223,7 +221,6 @@ final class ChangingRowKeyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "scheduled calls do not wait for the lock", withExceptions = AssertionFailedError.class)
     void commitsBesideScheduledCallsThatChangeItsPartition() {
         assertCommitsBesideScheduledCalls(KeySource.HOME_COUNTER_AS_PARTITION);
     }

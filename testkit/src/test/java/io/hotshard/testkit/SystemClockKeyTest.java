@@ -14,8 +14,6 @@ import io.hotshard.testkit.CounterApplication.Counts;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The key or the partition of a borrowed row comes from the system clock. Times are simulated. */
 final class SystemClockKeyTest {
@@ -48,9 +46,6 @@ final class SystemClockKeyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each new call takes the partition lock before its own backoff begins",
-            withExceptions = AssertionFailedError.class)
     void servesHomePartitionBesideStreamOfCallsThatCannotCommit() {
         selectsPartition = true;
         assertLocalCallsContinue(100);

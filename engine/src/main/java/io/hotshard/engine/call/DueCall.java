@@ -7,22 +7,39 @@ import java.util.List;
 
 /** A scheduled call whose time has come. Its arguments stay in its row, and are decoded for each execution. */
 public final class DueCall extends TransactionCall {
-    public final ScheduledCall key;
-    /** See {@link DueCallPacer}. */
-    public final boolean hasPermit;
+    /** What has let a call start. */
+    public enum Admission {
+        /** A client has scheduled a call for about this time. The permit covers only a limited rate of loans. */
+        RESERVED_PERMIT,
+        /** A client has scheduled a call while this one was queued. */
+        CLIENT_PERMIT,
+        /** The pace of the partitions that have only begun to wait. */
+        NEW_QUEUE_PACE,
+        PACE;
 
-    /** Whether an earlier attempt under this leader has failed. */
+        public boolean hasPermit() {
+            return this == RESERVED_PERMIT || this == CLIENT_PERMIT;
+        }
+    }
+
+    public final ScheduledCall key;
+    public final Admission admission;
+
+    /** Whether an earlier attempt under this leader has ended without a result. */
     public boolean isRetry;
 
-    /** Whether its permit was reserved for its time. Such a permit does not cover loans. */
-    public boolean isReserved;
+    /** Whether the partition lock has delayed the start, and so must not delay the first execution. */
+    public boolean hasWaitedForLock;
+
+    /** Identifies the share of the heap that the call uses while it is parked. */
+    public int shareId;
 
     /** How many executions of this attempt have missed a row. */
     public int discardedExecutionCount;
 
-    public DueCall(ScheduledCall key, boolean hasPermit, long partitionHash) {
+    public DueCall(ScheduledCall key, Admission admission, long partitionHash) {
         this.key = key;
-        this.hasPermit = hasPermit;
+        this.admission = admission;
         this.partitionHash = partitionHash;
     }
 

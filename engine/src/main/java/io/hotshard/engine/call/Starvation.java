@@ -20,10 +20,6 @@ public final class Starvation {
     public boolean wasDelayedByLock;
     /** The call's count of key changes when it was last parked. */
     public int keyChangeCount;
-    /** How many of them occurred although the call held the partition lock. */
-    public int holderKeyChangeCount;
-    /** The call does not request the partition lock before this time. */
-    public long lockBackoffEndNs = Long.MIN_VALUE;
     /** The IDs of the calls that it schedules, from which it can compute a key. */
     public final RetainedIds scheduledCallIds = new RetainedIds();
 }

@@ -10,13 +10,9 @@ import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.scheduling.Scheduler;
-import java.util.List;
 
-/** Continues the calls whose rows have arrived, and starts the scheduled calls that share their queue. */
+/** Continues the calls whose rows have arrived, and starts scheduled calls. */
 final class CallResumer {
-    /** Further due calls stay in their rows, since commits can be slower than the pace. */
-    private static final int MAX_QUEUED_DUE_CALLS = 1024;
-
     private final LoanManager loans;
     private final Ownership ownership;
     private final ParkedCalls parkedCalls;
@@ -27,7 +23,6 @@ final class CallResumer {
     private final DueCallExecutor dueCalls;
     private final ExportExecutor exports;
     private final RowWaiters waiters;
-    private int queuedDueCallCount;
 
     CallResumer(
             LoanManager loans,
@@ -55,14 +50,13 @@ final class CallResumer {
         return waiters.getAwakenedCallCount() > 0;
     }
 
-    boolean canQueueDueCalls() {
-        return queuedDueCallCount < MAX_QUEUED_DUE_CALLS && parkedCalls.hasCapacityForDueCalls();
-    }
-
-    void queueDueCalls(int maxCallCount) {
-        List<DueCall> calls = scheduler.takeDueCalls(maxCallCount, ownership::isServed);
-        queuedDueCallCount += calls.size();
-        calls.forEach(waiters::wakeCall);
+    void startDueCall(Catalog catalog, long nowNs) {
+        DueCall call = scheduler.takeDueCall(nowNs);
+        if (call != null) {
+            call.ownershipEpoch = ownership.getEpoch();
+            call.transitionTo(CallState.RUNNING);
+            executeDueCall(call, catalog);
+        }
     }
 
     /**
@@ -85,7 +79,9 @@ final class CallResumer {
         if (call instanceof ClientCall clientCall) {
             resumeClientCall(clientCall, nowNs);
         } else if (call instanceof DueCall dueCall) {
-            resumeDueCall(dueCall, catalog);
+            if (tryEndWait(dueCall)) {
+                executeDueCall(dueCall, catalog);
+            }
         } else if (tryEndWait(call)) {
             exports.resumeCall((ExportPageCall) call);
         }
@@ -109,14 +105,7 @@ final class CallResumer {
         }
     }
 
-    private void resumeDueCall(DueCall call, Catalog catalog) {
-        if (call.getState() == CallState.QUEUED) {
-            queuedDueCallCount--;
-            call.ownershipEpoch = ownership.getEpoch();
-            call.transitionTo(CallState.RUNNING);
-        } else if (!tryEndWait(call)) {
-            return;
-        }
+    private void executeDueCall(DueCall call, Catalog catalog) {
         scheduler.executePaced(call, due -> dueCalls.executeCall(due, catalog));
     }
 

@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.DueCall;
+import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.RequestDeduplicator;
 import io.hotshard.engine.scheduling.Scheduler;
@@ -38,6 +39,8 @@ final class DueCallExecutor {
     private final ByteWriter result = new ByteWriter();
     private @Nullable String diskRefusal;
     private boolean hasDeferredDeletion;
+    /** Opens when the partition lock for which due calls wait is released. */
+    private @Nullable CallGate lockGate;
 
     DueCallExecutor(
             IdDependentKeys idDependentKeys,
@@ -70,6 +73,18 @@ final class DueCallExecutor {
             scheduler.resumeDeferredCalls();
         }
         diskRefusal = refusal;
+        scheduler.setOvertakingAllowed(refusal == null);
+    }
+
+    /** Repeats the calls that have ended because of the partition lock or of a full share, once they can continue. */
+    void resumeWaitingCalls() {
+        if (lockGate != null && lockGate.isOpen()) {
+            lockGate = null;
+            scheduler.resumeLockedPartitions();
+        }
+        if (parkedCalls.pollDrainedShare()) {
+            scheduler.retryFailedCalls();
+        }
     }
 
     /** Repeats the calls that {@link DeletionAdmission} has refused, once one of them fits. */
@@ -95,8 +110,11 @@ final class DueCallExecutor {
                 return;
             }
             if (status == Status.INTERRUPTED) {
+                scheduler.repeatCall(call);
                 endCall(call);
-                scheduler.rewind();
+                return;
+            }
+            if (status == Status.OK && tryWaitForLock(call)) {
                 return;
             }
             if (diskRefusal != null
@@ -130,12 +148,47 @@ final class DueCallExecutor {
         result.clearAndTrim(maxBytes);
     }
 
-    /** No client's timeout ends a call whose keys change in each execution, and it would keep its other rows for ever. */
-    private void parkCall(DueCall call) {
-        if (++call.discardedExecutionCount <= MAX_DISCARDED_EXECUTION_COUNT) {
-            starvingCalls.parkCall(call, argumentDecoder);
-            return;
+    /** Returns whether call, whose execution has just succeeded, must wait because another call holds the partition lock. */
+    private boolean tryWaitForLock(DueCall call) {
+        CallGate gate = call.hasWaitedForLock && !call.hasWaited() ? null : starvingCalls.findLockGate(call);
+        if (gate == null) {
+            return false;
         }
+        if (call.isParked()) {
+            starvingCalls.parkForLock(call, gate);
+            return true;
+        }
+        if (call.isRetry) {
+            // A retry has no position in its partition's order, so it can be parked.
+            if (parkedCalls.tryAdmitDueCall(call, transaction.getLendableAccesses())) {
+                starvingCalls.parkForLock(call, gate);
+                return true;
+            }
+            scheduler.postponeCall(call);
+        } else {
+            resumeWaitingCalls();
+            lockGate = gate;
+            scheduler.suspendLockedPartition(call);
+        }
+        endCall(call);
+        return true;
+    }
+
+    private void parkCall(DueCall call) {
+        if (++call.discardedExecutionCount > MAX_DISCARDED_EXECUTION_COUNT) {
+            failUnstableCall(call);
+        } else if (!parkedCalls.tryAdmitDueCall(call, transaction.getLendableAccesses())) {
+            scheduler.postponeCall(call);
+            endCall(call);
+        } else if (scheduler.tryAdmitLoan(call)) {
+            starvingCalls.parkCall(call, argumentDecoder);
+        } else {
+            endCall(call);
+        }
+    }
+
+    /** No client's timeout ends a call whose keys change in each execution, and it would keep its other rows for ever. */
+    private void failUnstableCall(DueCall call) {
         scheduler.recordFailure(
                 call.key,
                 "function " + call.function + " still needs further lendable rows after "

@@ -88,8 +88,14 @@ public final class Executor {
                 statistics::countPausedRead,
                 context.clusterVersion(),
                 false);
-        this.scheduler =
-                new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
+        this.scheduler = new Scheduler(
+                context.shardId(),
+                context.clock(),
+                runner,
+                pipeline.getEffects(),
+                metadata,
+                statistics,
+                ownership::isServed);
         this.homes = new HomePartitionCache(ownership);
         this.slowCalls = new SlowCallDetector(requests, loans);
         PartitionLock lock = new PartitionLock();
@@ -172,6 +178,7 @@ public final class Executor {
         dueCalls.resumeDeletions(statistics.getTimeNs());
         homes.forgetPartition();
         starvingCalls.runTimers();
+        dueCalls.resumeWaitingCalls();
         exports.pollConnections(statistics.getTimeNs());
         if (canExecute) {
             slowCalls.logSlowestCall(statistics.getTimeNs());
@@ -186,6 +193,7 @@ public final class Executor {
     public void endSlice() {
         runner.clearOverrun();
         intake.endSlice();
+        dueCalls.resumeWaitingCalls();
     }
 
     /** Drops each buffer and cache that holds more than maxBytes. No function may be running. */
@@ -264,16 +272,17 @@ public final class Executor {
         loans.limitUnloggedBytes();
     }
 
-    /** Returns when {@link #queueDueCalls} should next run, or Long.MAX_VALUE if other events will prompt it. */
+    /** Returns when {@link #startDueCall} should next run, or Long.MAX_VALUE if other events will prompt it. */
     public long getDueCallStartNs() {
-        return resumer.canQueueDueCalls() && (!writeLimits.isDiskFull() || writeLimits.acceptsDeletions())
+        return !writeLimits.isDiskFull() || writeLimits.acceptsDeletions()
                 ? scheduler.getNextStartNs()
                 : Long.MAX_VALUE;
     }
 
-    /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
-    public void queueDueCalls(int maxCallCount) {
-        resumer.queueDueCalls(maxCallCount);
+    /** Executes the next scheduled call whose time has come, or continues the search for it. */
+    public void startDueCall(long nowNs) {
+        resumer.startDueCall(catalog, nowNs);
+        loans.limitUnloggedBytes();
     }
 
     public FailingCalls getFailingScheduledCalls() {

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class ParkedCalls {
     private static final int MAX_BYTES_PER_SHARD = 8 * 1024 * 1024;
     private static final long MAX_BYTES = 64 * 1024 * 1024;
-    /** Scheduled calls cannot be refused. Above this, those that are due stay in their rows. */
-    private static final long MAX_DUE_CALL_BYTES = 16 * 1024 * 1024;
 
     /** What a borrower and an owner each keep for a requested row, without its value. */
     private static final int KEY_HEAP_BYTES = 300;
@@ -39,6 +37,7 @@ final class ParkedCalls {
     private final PartitionLock lock;
     private final HeapAccount heap;
     private final HeapAccount dueCallHeap;
+    private final DueCallShares dueCallShares = new DueCallShares();
     private final Set<ExportPageCall> exportCalls = new LinkedHashSet<>();
 
     /** The least charged bytes of each shard since the heap has lacked capacity. Those calls use none of its reserved part. */
@@ -112,8 +111,16 @@ final class ParkedCalls {
                 || (parkedBytes < MAX_BYTES && !isShardFull(Frames.NO_SHARD, computeReservedShardBytes(call, keys)));
     }
 
-    boolean hasCapacityForDueCalls() {
-        return dueCallHeap.getUsedBytes() < MAX_DUE_CALL_BYTES && dueCallHeap.hasCapacity();
+    /** Returns whether call, whose execution has missed rows of accesses, may wait for them. */
+    boolean tryAdmitDueCall(DueCall call, LendableAccesses accesses) {
+        int shareId = DueCallShares.computeShareId(accesses.streamAwaitedShardIds());
+        return dueCallShares.tryAssignShare(
+                call, shareId, loans.hasWaiters(accesses.getKeys()), dueCallHeap.hasCapacity());
+    }
+
+    /** See {@link DueCallShares#pollDrainedShare}. */
+    boolean pollDrainedShare() {
+        return dueCallShares.pollDrainedShare();
     }
 
     /** Parks call until the lent row or interval has returned. */
@@ -172,7 +179,7 @@ final class ParkedCalls {
         if (call.starvation != null) {
             call.starvation = null;
             if (lock.isHeld()) {
-                lock.releaseLock(call);
+                lock.removeEndedCall(call);
             }
         }
     }
@@ -195,6 +202,9 @@ final class ParkedCalls {
 
     private void chargeHeap(ExecutorCall call, int heapBytes) {
         (call instanceof DueCall ? dueCallHeap : heap).addBytes(heapBytes - call.parkedHeapBytes);
+        if (call instanceof DueCall dueCall) {
+            dueCallShares.addBytes(dueCall.shareId, heapBytes - call.parkedHeapBytes);
+        }
         call.parkedHeapBytes = heapBytes;
     }
 

@@ -22,6 +22,8 @@ final class PartitionLock {
     /** Each opens when its call gets the lock, or when the queue is emptied. */
     private final Map<TransactionCall, CallGate> turnGatesByCall = new LinkedHashMap<>();
 
+    private final LockBackoffs backoffs = new LockBackoffs();
+
     private CallGate gate = new CallGate();
     /** 0 until the holder's first slice. */
     private long deadlineNs;
@@ -45,6 +47,17 @@ final class PartitionLock {
         return keysByCall.containsKey(call) && !isHolder(call)
                 ? turnGatesByCall.computeIfAbsent(call, _ -> new CallGate())
                 : null;
+    }
+
+    LockBackoffs getBackoffs() {
+        return backoffs;
+    }
+
+    void removeEndedCall(TransactionCall call) {
+        if (isHolder(call)) {
+            backoffs.resetBackoff(call);
+        }
+        releaseLock(call);
     }
 
     void releaseLock(TransactionCall call) {

@@ -33,11 +33,6 @@ final class StarvingCalls {
     /** A holder can need two loans. After a slower one, the lock would delay other calls and then time out. */
     private static final long MAX_LOCKING_WAIT_NS = PartitionLock.TIMEOUT_NS / 2;
 
-    /** After this many key changes of a holder, the lock does not help it, as with a key from the system clock. */
-    private static final int MAX_HOLDER_KEY_CHANGE_COUNT = 8;
-
-    private static final int MAX_LOCK_BACKOFF_EXPONENT = 4;
-
     /** Calls that may never commit execute together at this interval, so that their loans share few batches. */
     private static final long RETRY_INTERVAL_NS = 16_000_000;
 
@@ -144,7 +139,7 @@ final class StarvingCalls {
             loans.widenChangedKeys(call, prediction.keys());
             parkedCalls.parkCall(call, CallState.AWAITING_ROWS, prediction.keys(), plannedTimes.obtainGate(timeMs));
         } else {
-            boolean hasBackoff = starvation.parkedNs < starvation.lockBackoffEndNs;
+            boolean hasBackoff = lock.getBackoffs().hasBackoff(call, starvation.parkedNs);
             CallGate gate = hasBackoff ? obtainRetryGate() : IdReservations.findClosedGate(call);
             parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, gate);
         }
@@ -208,18 +203,16 @@ final class StarvingCalls {
         call.starvation = starvation;
         starvation.parkedNs = nowNs;
         releaseUselessLock(call, starvation, nowNs);
-        return wasLoanFast && nowNs >= starvation.lockBackoffEndNs;
+        return wasLoanFast && !lock.getBackoffs().hasBackoff(call, nowNs);
     }
 
     private void releaseUselessLock(TransactionCall call, Starvation starvation, long nowNs) {
         boolean hasKeyChanged = call.getKeyChangeCount() != starvation.keyChangeCount;
         starvation.keyChangeCount = call.getKeyChangeCount();
-        if (hasKeyChanged
-                && lock.isHolder(call)
-                && ++starvation.holderKeyChangeCount % MAX_HOLDER_KEY_CHANGE_COUNT == 0) {
-            int exponent =
-                    Math.min(starvation.holderKeyChangeCount / MAX_HOLDER_KEY_CHANGE_COUNT, MAX_LOCK_BACKOFF_EXPONENT);
-            starvation.lockBackoffEndNs = nowNs + (PartitionLock.TIMEOUT_NS << (2 * exponent));
+        if (hasKeyChanged && lock.isHolder(call)) {
+            lock.getBackoffs().recordKeyChange(call, nowNs);
+        }
+        if (lock.getBackoffs().hasBackoff(call, nowNs)) {
             lock.releaseLock(call);
         }
     }

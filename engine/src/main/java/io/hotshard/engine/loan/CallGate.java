@@ -15,6 +15,10 @@ public sealed class CallGate extends TrackedRow permits OutboxGate {
         setPresent(true);
     }
 
+    public final boolean isOpen() {
+        return isPresent();
+    }
+
     @Override
     final void releaseUnlessRetained() {}
 

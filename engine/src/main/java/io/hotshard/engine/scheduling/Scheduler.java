@@ -23,12 +23,11 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.json.RecordAccess;
 import io.hotshard.storage.rows.RowStore;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,20 +44,18 @@ public final class Scheduler implements ScheduledCallEncoder {
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
-    /** The ID counter and the time at the start of the term. */
+    /** The ID counter at the start of the term. */
     private final long inheritedLastId;
 
-    private final long inheritedTimeMs;
-    private final DueCallPacer pacer = new DueCallPacer();
-    private final ReservedPermits reservedPermits = new ReservedPermits();
+    private final ReservedPermits reservedPermits;
+    private final DueCallDispatcher dispatcher;
     private final ByteWriter scratch = new ByteWriter();
     /** The calls that have been handed out and have not ended. */
     private final Map<ScheduledCall, DueCall> startedCalls = new HashMap<>();
 
-    private final DeferredPartitions deferredPartitions = new DeferredPartitions();
+    /** The partitions whose due calls wait for disk space or heap. */
+    private final PartitionFilter deferredPartitions = new PartitionFilter();
 
-    private DueCallCursor cursor = new DueCallCursor(DueCallCursor.LAST_KEY);
-    private RetrySchedule retries = new RetrySchedule();
     private String lastFailure = "";
     private boolean isExecutingDueCall;
     private long lastTimeMs;
@@ -69,7 +66,8 @@ public final class Scheduler implements ScheduledCallEncoder {
             FunctionRunner runner,
             EffectWriter effects,
             ShardMetadata metadata,
-            CallStatistics statistics) {
+            CallStatistics statistics,
+            LongPredicate isServed) {
         this.shardId = shardId;
         this.clock = clock;
         this.runner = runner;
@@ -77,7 +75,11 @@ public final class Scheduler implements ScheduledCallEncoder {
         this.metadata = metadata;
         this.statistics = statistics;
         this.inheritedLastId = metadata.getLastScheduledCallId();
-        this.inheritedTimeMs = metadata.getTimeMs();
+        this.reservedPermits = new ReservedPermits(getCallIdPrefix(), this::isOwnCall, metadata.getTimeMs());
+        this.dispatcher = new DueCallDispatcher(
+                effects::getRows,
+                reservedPermits,
+                (key, homeHash) -> isServed.test(homeHash) && !startedCalls.containsKey(key));
     }
 
     @Override
@@ -104,10 +106,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         }
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
         ScheduledCall key = new ScheduledCall(dueMs, getCallIdPrefix() ^ id);
-        cursor.includeKey(key);
+        dispatcher.includeKey(key);
         if (!isExecutingDueCall) {
-            pacer.addPermit();
-            reservedPermits.reservePermit(dueMs, metadata.getTimeMs());
+            dispatcher.addPermit(header.homeHash());
+            reservedPermits.reservePermit(key, header.homeHash(), metadata.getTimeMs());
         }
         return key;
     }
@@ -124,23 +126,24 @@ public final class Scheduler implements ScheduledCallEncoder {
         return Long.reverse(2L * shardId + 1);
     }
 
-    /** A call that was already due at the start of the term belongs to a backlog. */
-    private boolean tryTakeReservedPermit(ScheduledCall key, long timeMs) {
+    private boolean isOwnCall(ScheduledCall key) {
         long id = key.callId() ^ getCallIdPrefix();
-        boolean isOwnCall = id > inheritedLastId && id <= metadata.getLastScheduledCallId();
-        return isOwnCall
-                ? reservedPermits.tryTakePermit(key.timeMs(), timeMs)
-                : key.timeMs() > inheritedTimeMs && reservedPermits.tryTakeInheritedPermit(key.timeMs(), timeMs);
+        return id > inheritedLastId && id <= metadata.getLastScheduledCallId();
     }
 
     /** Hands out all due calls again, after the served partitions have changed. */
     public void rewind() {
-        cursor = new DueCallCursor(DueCallCursor.LAST_KEY);
-        retries = new RetrySchedule();
+        dispatcher.rewind();
     }
 
+    /** Repeats the failed and the postponed calls without further delay. */
     public void retryFailedCalls() {
-        retries.resetBackoff();
+        dispatcher.getRetries().resetBackoff();
+    }
+
+    /** Sets whether a call that a client has scheduled can start before the backlog of its partition. */
+    public void setOvertakingAllowed(boolean isAllowed) {
+        dispatcher.setOvertakingAllowed(isAllowed);
     }
 
     /** Returns the monotonic time from which due calls may start, or Long.MAX_VALUE if none is due. */
@@ -150,33 +153,16 @@ public final class Scheduler implements ScheduledCallEncoder {
             rewind();
         }
         lastTimeMs = metadata.getTimeMs();
-        long nextDueMs = Math.min(cursor.getNextDueMs(), retries.getNextDueMs());
-        return nextDueMs <= metadata.getTimeMs() ? pacer.getNextStartNs() : Long.MAX_VALUE;
+        return dispatcher.getNextStartNs(lastTimeMs);
     }
 
-    /** Returns calls that the caller must end with {@link #endCall}. First attempts precede retries. */
-    public List<DueCall> takeDueCalls(int maxCallCount, LongPredicate isServed) {
-        long nowNs = clock.getMonotonicNs();
-        long timeMs = metadata.getTimeMs();
-        int callCount = pacer.countStartableCalls(maxCallCount, nowNs);
-        ScheduledCall firstUnreadKey = cursor.getPosition();
-        Map<ScheduledCall, Long> dueRows = cursor.readDueRows(effects.getRows(), timeMs, callCount);
-        Map<ScheduledCall, Long> retriedRows =
-                retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size());
-        dueRows.putAll(retriedRows);
-        List<DueCall> calls = new ArrayList<>();
-        dueRows.forEach((key, homeHash) -> {
-            if (isServed.test(homeHash) && !startedCalls.containsKey(key)) {
-                // The pacer's permits go first, or other calls could use them in addition.
-                boolean isReserved = !pacer.hasPermit() && tryTakeReservedPermit(key, timeMs);
-                DueCall call = new DueCall(key, isReserved || pacer.chargeStart(nowNs), homeHash);
-                call.isReserved = isReserved;
-                call.isRetry = retriedRows.containsKey(key);
-                startedCalls.put(key, call);
-                calls.add(call);
-            }
-        });
-        return calls;
+    /** Returns a call that the caller must execute at once and end with {@link #endCall}, or null if none was found yet. */
+    public @Nullable DueCall takeDueCall(long nowNs) {
+        DueCall call = dispatcher.takeCall(metadata.getTimeMs(), nowNs);
+        if (call != null) {
+            startedCalls.put(call.key, call);
+        }
+        return call;
     }
 
     /** Runs execution, which executes call once, and charges its cost. */
@@ -185,9 +171,35 @@ public final class Scheduler implements ScheduledCallEncoder {
         isExecutingDueCall = true;
         execution.accept(call);
         isExecutingDueCall = false;
-        if (!call.hasPermit || (call.isReserved && call.isParked())) {
-            pacer.chargeExecution(startNs, clock.getMonotonicNs(), call.isParked());
+        dispatcher.chargeExecution(call, startNs, clock.getMonotonicNs());
+    }
+
+    /** Returns whether call may borrow rows now. If not, it must end, and is handed out again. */
+    public boolean tryAdmitLoan(DueCall call) {
+        return dispatcher.tryAdmitLoan(call, clock.getMonotonicNs());
+    }
+
+    /** Hands out call again after it has ended. A first attempt precedes the later calls of its partition. */
+    public void repeatCall(DueCall call) {
+        if (call.isRetry) {
+            postponeCall(call);
+        } else {
+            dispatcher.requeueCall(call);
         }
+    }
+
+    /** Leaves call, which must end, to the next retry pass. It does not count as failed. */
+    public void postponeCall(DueCall call) {
+        dispatcher.getRetries().schedulePass(metadata.getTimeMs(), call.isRetry);
+    }
+
+    /** Keeps call, which must end, and the later calls of its partition pending until {@link #resumeLockedPartitions}. */
+    public void suspendLockedPartition(DueCall call) {
+        dispatcher.suspendPartition(call);
+    }
+
+    public void resumeLockedPartitions() {
+        dispatcher.resumeQueues(metadata.getTimeMs());
     }
 
     /** Decodes the row of call under catalog. Returns false if a function has cancelled it, or if it has failed here. */
@@ -250,7 +262,7 @@ public final class Scheduler implements ScheduledCallEncoder {
 
     public void recordFailure(ScheduledCall key, String message) {
         DueCall call = startedCalls.get(key);
-        retries.recordFailure(metadata.getTimeMs(), call != null && call.isRetry);
+        dispatcher.getRetries().recordFailure(metadata.getTimeMs(), call != null && call.isRetry);
         lastFailure = LogText.escapeControlCharacters(message);
         // Logs at powers of two, so that a mass failure does not stall the executor.
         long failureCount = statistics.countFailedScheduledCall();
@@ -260,7 +272,7 @@ public final class Scheduler implements ScheduledCallEncoder {
     }
 
     public FailingCalls getFailingCalls() {
-        long callCount = retries.countFailingCalls();
+        long callCount = dispatcher.getRetries().countFailingCalls();
         return new FailingCalls(callCount, callCount == 0 ? "" : lastFailure);
     }
 

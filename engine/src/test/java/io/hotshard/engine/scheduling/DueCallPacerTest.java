@@ -13,33 +13,22 @@ final class DueCallPacerTest {
     private final DueCallPacer pacer = new DueCallPacer();
 
     @ParameterizedTest(name = "executionNs={0}")
-    @ValueSource(longs = {10_000, 100_000, 1_000_000})
-    void givesEndlessBacklogAboutOneFifthOfTime(long executionNs) {
+    @ValueSource(longs = {10_000, 100_000, 1_000_000, 25_000_000, 100_000_000})
+    void givesEndlessBacklogOneFifthOfTime(long executionNs) {
         long nowNs = 0;
         long busyNs = 0;
-        while (nowNs < SECOND_NS) {
+        while (nowNs < 30 * SECOND_NS) {
             nowNs = Math.max(nowNs, pacer.getNextStartNs());
-            pacer.chargeStart(nowNs);
-            pacer.chargeExecution(nowNs, nowNs + executionNs, false);
+            pacer.chargeCost(DueCallPacer.computeExecutionCostNs(executionNs), nowNs);
             nowNs += executionNs;
             busyNs += executionNs;
         }
-        assertEquals(0.19, (double) busyNs / nowNs, 0.015);
+        assertEquals(0.2, (double) busyNs / nowNs, 0.005);
     }
 
     @Test
     void resumesSoonAfterPauseOfProcess() {
-        pacer.chargeExecution(0, 10 * SECOND_NS, false);
-        assertEquals(32, pacer.countStartableCalls(32, 10 * SECOND_NS));
-    }
-
-    @Test
-    void startsOnlyCallsWithPermitsBeforeNextStart() {
-        pacer.chargeExecution(0, 1_000_000, false);
-        pacer.addPermit();
-
-        assertEquals(1, pacer.countStartableCalls(32, 1_000_000));
-        assertTrue(pacer.chargeStart(1_000_000));
-        assertEquals(0, pacer.countStartableCalls(32, 1_000_000));
+        pacer.chargeCost(DueCallPacer.computeExecutionCostNs(10 * SECOND_NS), 0);
+        assertTrue(pacer.getNextStartNs() <= 10 * SECOND_NS);
     }
 }

@@ -2,9 +2,9 @@ package io.hotshard.engine.scheduling;
 
 import java.util.BitSet;
 
-/** The partitions whose due calls wait for disk space or heap. It has a fixed size, and a hash collision only delays a call. */
-final class DeferredPartitions {
-    private static final int BUCKET_COUNT = 1 << 16;
+/** A set of partitions of a bounded size. A hash collision adds another partition, which only delays its calls. */
+final class PartitionFilter {
+    private static final int BUCKET_COUNT = 1 << 20;
 
     private final BitSet buckets = new BitSet();
 
