@@ -49,7 +49,7 @@ unsettled period began. A consumer that starts from it reads from H to L, drops 
 loans, which includes every loan of a period that lasts until L. The replica checks both positions against its history. The cursor stays small, whatever the number of loans.
 It also keeps the tables whose loans count, since a consumer may omit tables later.
 
-**Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second. While a partition has no withheld
+**Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second, unless its disk is full. While a partition has no withheld
 changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays, and expires with them.
 
 **The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.

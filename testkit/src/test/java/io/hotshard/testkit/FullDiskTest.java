@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.engine.loan.LoanMessage;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +41,23 @@ final class FullDiskTest {
                 ErrorCode.REQUEST_EXPIRED,
                 firstCall.sendTo(scenario.getLeader(HOME)).awaitError().code());
         scenario.checkConvergence();
+    }
+
+    @Test
+    void logsNoRecordsOfOpenLoansOnFullDisk() {
+        scenario = Scenario.startWithRetention(RETENTION_MS, SHORT_CHECKPOINT_INTERVAL_BYTES);
+        scenario.network.holdMessages(LoanMessage.Return.class);
+        scenario.sendCall(INCREMENT, Scenario.OWNER, scenario.getCounterId(HOME, 1))
+                .awaitResult();
+        limitDisks(150 * KIB);
+        fillDisks();
+        ReplicaHost leader = scenario.getLeader(HOME);
+        long lastIndex = leader.findStatus().replica().lastIndex();
+
+        scenario.cluster.runFor(3_000);
+
+        assertTrue(isOutOfDiskSpace(leader));
+        assertEquals(lastIndex, leader.findStatus().replica().lastIndex());
     }
 
     @Test

@@ -411,10 +411,10 @@ final class Lender {
 
     /**
      * Logs the loans that were already open at the previous refresh again, so that the change feed finds them without the entries
-     * of their grants. See journal/design/feed-and-loans.md.
+     * of their grants. A full disk keeps its reserve for deletions instead. See journal/design/feed-and-loans.md.
      */
     void refreshLoanRecords(long nowNs) {
-        if (nowNs < nextRefreshNs || ownership.getServingState() != ServingState.SERVING) {
+        if (nowNs < nextRefreshNs || ownership.getServingState() != ServingState.SERVING || limits.isDiskFull()) {
             return;
         }
         int recordCount = 0;
