@@ -213,7 +213,7 @@ public final class Requests {
         return function.isReadOnly() ? null : RequestId.create(events.getWallTimeMs(), random);
     }
 
-    private <A extends Record, V extends Record> void startCall(
+    <A extends Record, V extends Record> void startCall(
             TransactionFunction<A, V> function,
             A arguments,
             @Nullable RequestId requestId,

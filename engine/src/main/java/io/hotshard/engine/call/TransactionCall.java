@@ -26,6 +26,15 @@ public abstract sealed class TransactionCall extends ExecutorCall permits Client
     /** Whether the next execution gets transactionId, which is reserved or a probe's, instead of a new ID. */
     public boolean keepsTransactionId;
 
+    /** The last ID that the parked call has reserved, or 0. */
+    public long reservedId;
+
+    /** The partition lock's count of releases when the call reserved an ID for its present keys. */
+    public int lockReleaseCount;
+
+    /** How often the call has replaced a usable ID because it needed another loan. */
+    public byte idRenewalCount;
+
     /** How often the shard's counter has reached an ID that the parked call had reserved. */
     public byte expiredIdCount;
 

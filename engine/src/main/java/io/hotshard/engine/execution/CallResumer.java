@@ -6,6 +6,8 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.call.ExecutorCall;
 import io.hotshard.engine.call.ExportPageCall;
+import io.hotshard.engine.call.TransactionCall;
+import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
@@ -123,6 +125,12 @@ final class CallResumer {
 
     private boolean tryAcquireRows(ExecutorCall call) {
         if (!loans.acquireRows(call)) {
+            return false;
+        }
+        CallGate idGate = call instanceof TransactionCall waiter ? IdReservations.findClosedGate(waiter) : null;
+        if (idGate != null) {
+            // The call has waited for another gate, such as that of its planned time.
+            loans.waitForGate(call, idGate);
             return false;
         }
         call.transitionTo(

@@ -79,7 +79,8 @@ final class IdDependentKeys {
 
     /**
      * Like {@link FunctionRunner#runFunction}, with an ID above all earlier ones. It skips the IDs with which the function would
-     * replace a row of another transaction, such as an imported one. See {@link #selectKeys} for argumentDecoder.
+     * replace a row of another transaction, such as an imported one. See {@link #selectKeys} for argumentDecoder. After
+     * Status.OK, {@link #allocateReservedId} must precede the commit.
      */
     <C extends TransactionCall> Status runFunction(C call, Predicate<C> argumentDecoder, ByteWriter output) {
         int replyOffset = output.getLength();
@@ -91,16 +92,64 @@ final class IdDependentKeys {
             if (transaction.getLendableAccesses().hasMissingRows()) {
                 return status;
             }
-            if (call.keepsTransactionId) {
-                reservations.allocateReservedId(call);
+            if (status == Status.OK && !transaction.hasReplacedRowOfId()) {
+                return status;
             }
-            if (status != Status.OK || !transaction.hasReplacedRowOfId()) {
+            allocateReservedId(call);
+            if (status != Status.OK) {
                 return status;
             }
             metadata.raiseLastId(metadata.getLastId() + skipCount);
             output.truncate(replyOffset);
             if (!argumentDecoder.test(call)) {
                 return Status.INTERRUPTED;
+            }
+        }
+    }
+
+    /** Raises the counter to the ID of call's last execution, if that is reserved. */
+    void allocateReservedId(TransactionCall call) {
+        if (call.keepsTransactionId) {
+            reservations.allocateReservedId(call);
+        }
+    }
+
+    /** See {@link IdReservations#cancelReservation}. */
+    void cancelReservation(TransactionCall call) {
+        reservations.cancelReservation(call);
+    }
+
+    /** Returns a copy of the keys that call needs now with its last reserved ID, even if that has expired. */
+    <C extends TransactionCall> RowKeys findKeysOfReservedId(C call, Predicate<C> argumentDecoder) {
+        RowKeys keys = transaction.getLendableAccesses().getKeys().copyKeys();
+        return call.keepsTransactionId
+                ? keys
+                : Objects.requireNonNullElse(
+                        probeKeys(call, argumentDecoder, call.reservedId - call.transactionId), keys);
+    }
+
+    /** Reserves another ID, and returns its keys with the spans of lastKeys. */
+    <C extends TransactionCall> RowKeys renewId(C call, Predicate<C> argumentDecoder, RowKeys lastKeys) {
+        if (call.keepsTransactionId) {
+            call.idRenewalCount = (byte) Math.min(call.idRenewalCount + 1, Byte.MAX_VALUE);
+            reservations.cancelReservation(call);
+        }
+        RowKeys keys = reserveId(call, argumentDecoder, lastKeys);
+        copySpans(lastKeys, keys);
+        return keys;
+    }
+
+    /** Gives each of keys the spans of the same key in source, or else of the key at its index if that has its table. */
+    static void copySpans(RowKeys source, RowKeys keys) {
+        List<KeyInterval> sourceKeys = source.listKeys();
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            KeyInterval key = keys.readKey(index, new KeyInterval());
+            KeyInterval sourceKey = sourceKeys.stream()
+                    .filter(key::hasKey)
+                    .findFirst()
+                    .orElse(index < sourceKeys.size() ? sourceKeys.get(index) : key);
+            if (sourceKey.tableId == key.tableId) {
+                keys.setSpans(index, sourceKey.spans);
             }
         }
     }
@@ -115,8 +164,6 @@ final class IdDependentKeys {
         RowKeys keys = transaction.getLendableAccesses().getKeys();
         if (call.transactionId == 0 || call.keepsTransactionId) {
             return keys;
-        } else if (call.expiredIdCount > 0) {
-            return reserveId(call, argumentDecoder, keys.copyKeys());
         }
         int functionId = call.function.getId();
         RowKeys probedKeys = null;

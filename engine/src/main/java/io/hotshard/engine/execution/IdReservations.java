@@ -58,6 +58,7 @@ final class IdReservations {
         long timeoutNs = MIN_TIMEOUT_NS << (2 * Math.min(call.expiredIdCount, MAX_TIMEOUT_EXPONENT));
         CallGate gate = new CallGate();
         call.transactionId = Math.max(metadata.getLastId(), entries.isEmpty() ? 0 : entries.getLast().id) + gap;
+        call.reservedId = call.transactionId;
         call.keepsTransactionId = true;
         call.idGate = gate;
         entries.add(new Entry(call, call.transactionId, gate, startNs, startNs + timeoutNs));
@@ -66,6 +67,13 @@ final class IdReservations {
     /** Returns the gate that opens once the calls with lower reserved IDs have ended or timed out, or null. */
     static @Nullable CallGate findClosedGate(TransactionCall call) {
         return call.keepsTransactionId ? call.idGate : null;
+    }
+
+    /** Lets the calls with higher IDs commit. The next reservation of call has a longer timeout than its first. */
+    void cancelReservation(TransactionCall call) {
+        call.keepsTransactionId = false;
+        call.expiredIdCount = (byte) Math.max(call.expiredIdCount, 1);
+        openDueGates();
     }
 
     /** Precedes each execution of a call with a reserved ID. It takes a new ID if the counter has reached that one. */
@@ -77,7 +85,7 @@ final class IdReservations {
         }
     }
 
-    /** Follows an execution with a reserved ID that has missed no row, and so can commit. */
+    /** Follows an execution with a reserved ID that has missed no row, and does not wait for the lock. */
     void allocateReservedId(TransactionCall call) {
         lastAllocatedId = call.transactionId;
         metadata.raiseLastId(lastAllocatedId);
@@ -101,7 +109,7 @@ final class IdReservations {
                 call.idGate = null;
                 entry.gate.openGate();
             }
-            if (isUsable && nowNs < entry.deadlineNs) {
+            if (isUsable && (nowNs < entry.deadlineNs || call.isReady())) {
                 return;
             }
             // A wider gap would not help a call that a higher reserved ID has overtaken.

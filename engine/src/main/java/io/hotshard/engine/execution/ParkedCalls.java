@@ -157,6 +157,8 @@ final class ParkedCalls {
             releaseRows(call);
             if (call instanceof TransactionCall functionCall) {
                 functionCall.keepsTransactionId = false;
+                functionCall.reservedId = 0;
+                functionCall.idRenewalCount = 0;
                 functionCall.expiredIdCount = 0;
                 functionCall.idGapExponent = 0;
                 endStarvation(functionCall);

@@ -28,6 +28,23 @@ final class PartitionLock {
     /** 0 until the holder's first slice. */
     private long deadlineNs;
 
+    private int releaseCount;
+
+    /** Changes whenever a holder loses the lock. */
+    int getReleaseCount() {
+        return releaseCount;
+    }
+
+    /**
+     * Returns whether call has reserved its ID before the holder got the lock or its own ID. Only a finite number of such calls
+     * can change the holder's keys. If they waited, one would commit for each holder, or the holder would wait for them in turn.
+     */
+    boolean isReservationExempt(TransactionCall call) {
+        return call.reservedId != 0
+                && (call.lockReleaseCount != releaseCount
+                        || call.reservedId < keysByCall.firstEntry().getKey().reservedId);
+    }
+
     boolean isHeld() {
         return !keysByCall.isEmpty();
     }
@@ -110,5 +127,6 @@ final class PartitionLock {
         gate.openGate();
         gate = new CallGate();
         deadlineNs = 0;
+        releaseCount++;
     }
 }

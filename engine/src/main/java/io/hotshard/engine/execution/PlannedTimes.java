@@ -20,12 +20,23 @@ final class PlannedTimes {
     /** The lead of the lock's holders, during which other calls wait. It falls until a loan takes longer. */
     private long holderLeadMs = MAX_LOCKING_LEAD_MS;
 
+    /** The last time that a call with a reserved ID has planned. */
+    private long lastReservedTimeMs;
+
     /** Returns the least planned time, or Long.MAX_VALUE. */
     long getFirstTimeMs() {
         return gatesByTimeMs.isEmpty() ? Long.MAX_VALUE : gatesByTimeMs.firstKey();
     }
 
-    CallGate obtainGate(long timeMs) {
+    /** Returns timeMs or a later time, since calls with reserved IDs must execute in the order of those. */
+    long orderReservedTimeMs(long timeMs) {
+        return gatesByTimeMs.containsKey(lastReservedTimeMs) ? Math.max(timeMs, lastReservedTimeMs) : timeMs;
+    }
+
+    CallGate obtainGate(long timeMs, boolean hasReservedId) {
+        if (hasReservedId) {
+            lastReservedTimeMs = timeMs;
+        }
         return gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate());
     }
 

@@ -30,6 +30,9 @@ final class StarvingCalls {
     /** A wrong prediction of the rows causes one change. */
     private static final int MIN_KEY_CHANGE_COUNT = 2;
 
+    /** A call then retains its ID for further rows, since the row that the ID selects may determine them. */
+    private static final int MAX_ID_RENEWAL_COUNT = 3;
+
     /** A holder can need two loans. After a slower one, the lock would delay other calls and then time out. */
     private static final long MAX_LOCKING_WAIT_NS = PartitionLock.TIMEOUT_NS / 2;
 
@@ -42,6 +45,9 @@ final class StarvingCalls {
      * @param isRepeatable false for a random key, which the lock cannot keep constant
      */
     private record Prediction(RowKeys keys, boolean dependsOnTime, boolean isRepeatable) {}
+
+    private record Wait(
+            CallState state, RowKeys keys, @Nullable CallGate gate) {}
 
     private final Clock clock;
     private final FunctionRunner runner;
@@ -94,6 +100,17 @@ final class StarvingCalls {
 
     /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdDependentKeys#selectKeys}. */
     <C extends TransactionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
+        if (call.reservedId != 0 && call.transactionId != 0) {
+            RowKeys lastKeys = idDependentKeys.findKeysOfReservedId(call, argumentDecoder);
+            boolean hasKeyChanged = loans.hasUnusedRows(call, lastKeys);
+            boolean hasPlan = call.starvation != null && call.starvation.plannedTimeMs != 0;
+            boolean keepsId =
+                    lock.isHolder(call) || (!hasKeyChanged && !hasPlan && call.idRenewalCount >= MAX_ID_RENEWAL_COUNT);
+            if (!call.keepsTransactionId || !keepsId) {
+                parkWithRenewedId(call, argumentDecoder, lastKeys, hasKeyChanged);
+                return;
+            }
+        }
         boolean hadReservedId = call.keepsTransactionId;
         RowKeys keys = idDependentKeys.selectKeys(call, argumentDecoder);
         if (call.transactionId != 0 && !call.keepsTransactionId && !call.isParked()) {
@@ -103,46 +120,84 @@ final class StarvingCalls {
             // The call now waits for those with lower IDs. If it stayed older than them, it would not yield the rows
             // that they need.
             parkedCalls.releaseRows(call);
+            call.lockReleaseCount = lock.getReleaseCount();
         }
+        boolean hasChangedTable = false;
         if (call.getKeyChangeCount() > 0) {
             keys = keys.copyKeys();
-            boolean hasChangedTable = loans.widenChangedKeys(call, keys);
-            if (call.getKeyChangeCount() >= MIN_KEY_CHANGE_COUNT) {
-                parkStarvingCall(call, argumentDecoder, keys, hasChangedTable ? widenToTables(keys) : keys);
-                return;
-            }
+            hasChangedTable = loans.widenChangedKeys(call, keys);
         }
-        parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, IdReservations.findClosedGate(call));
+        startWait(call, planWait(call, argumentDecoder, keys, null, hasChangedTable));
     }
 
-    /** The call plans a time only if it would then need a row beyond coveredKeys. */
-    private <C extends TransactionCall> void parkStarvingCall(
-            C call, Predicate<C> argumentDecoder, RowKeys keys, RowKeys coveredKeys) {
-        boolean mayLock = recordStarvation(call, keys);
+    /**
+     * Moves call behind the other reserved IDs, since their calls would otherwise take their next loans one at a time. It
+     * retains its intervals and its count of key changes.
+     *
+     * @param lastKeys what call needs with its previous ID, so that they differ from its claims only for other causes
+     */
+    private <C extends TransactionCall> void parkWithRenewedId(
+            C call, Predicate<C> argumentDecoder, RowKeys lastKeys, boolean hasKeyChanged) {
+        boolean hasChangedTable = loans.widenChangedKeys(call, lastKeys);
+        loans.widenToPresentIntervals(lastKeys);
+        RowKeys keys = idDependentKeys.renewId(call, argumentDecoder, lastKeys);
+        if (hasKeyChanged) {
+            call.lockReleaseCount = lock.getReleaseCount();
+        }
+        Wait wait = planWait(call, argumentDecoder, keys, lastKeys, hasChangedTable);
+        loans.renewTimestamp(call, lastKeys);
+        startWait(call, wait);
+    }
+
+    private void startWait(TransactionCall call, Wait wait) {
+        parkedCalls.parkCall(call, wait.state(), wait.keys(), wait.gate());
+    }
+
+    /** lastKeys are those of {@link #parkWithRenewedId}, or null if call's ID was not renewed. */
+    private <C extends TransactionCall> Wait planWait(
+            C call, Predicate<C> argumentDecoder, RowKeys keys, @Nullable RowKeys lastKeys, boolean hasChangedTable) {
+        if (call.getKeyChangeCount() < MIN_KEY_CHANGE_COUNT) {
+            return new Wait(CallState.AWAITING_ROWS, keys, IdReservations.findClosedGate(call));
+        }
+        boolean mayLock = recordStarvation(call, Objects.requireNonNullElse(lastKeys, keys));
         Starvation starvation = Objects.requireNonNull(call.starvation);
-        long timeMs = PlannedTimes.computeTimeMs(metadata.getTimeMs(), starvation.leadMs);
+        long leadTimeMs = PlannedTimes.computeTimeMs(metadata.getTimeMs(), starvation.leadMs);
+        long timeMs = call.keepsTransactionId ? plannedTimes.orderReservedTimeMs(leadTimeMs) : leadTimeMs;
+        // The call plans a time only if it would then need a row beyond these.
+        RowKeys coveredKeys = hasChangedTable ? widenToTables(keys) : keys;
         Prediction prediction =
                 transaction.runAtPredictedTime(timeMs, () -> predictKeys(call, argumentDecoder, coveredKeys));
-        if (!prediction.isRepeatable()) {
+        boolean dependsOnlyOnTime = prediction.dependsOnTime() && !starvation.dependsOnRows;
+        // A call can have requested the lock when its predicted time selected an owned row.
+        if (!prediction.isRepeatable() || (dependsOnlyOnTime && call.keepsTransactionId)) {
             lock.releaseLock(call);
-        } else if (mayLock && (!prediction.dependsOnTime() || starvation.dependsOnRows)) {
+        } else if (mayLock && !dependsOnlyOnTime) {
             lock.requestLock(call, keys);
         }
-        CallGate turnGate = prediction.dependsOnTime() ? lock.findTurnGate(call) : null;
+        CallGate turnGate = prediction.dependsOnTime() || call.keepsTransactionId ? lock.findTurnGate(call) : null;
         starvation.plannedTimeMs = 0;
         if (turnGate != null) {
-            // The holder's commit changes this call's keys, so an earlier plan would only prolong the lock.
-            parkedCalls.parkCall(call, CallState.AWAITING_LOCK, keys, turnGate);
+            // The holder's commit changes this call's keys, so an earlier plan or ID would only prolong the lock.
+            if (call.keepsTransactionId) {
+                idDependentKeys.cancelReservation(call);
+            }
+            return new Wait(CallState.AWAITING_LOCK, keys, turnGate);
         } else if (prediction.dependsOnTime()) {
             starvation.plannedTimeMs = timeMs;
             starvation.plannedKeys = prediction.keys();
-            loans.widenChangedKeys(call, prediction.keys());
-            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, prediction.keys(), plannedTimes.obtainGate(timeMs));
-        } else {
-            boolean hasBackoff = lock.getBackoffs().hasBackoff(call, starvation.parkedNs);
-            CallGate gate = hasBackoff ? obtainRetryGate() : IdReservations.findClosedGate(call);
-            parkedCalls.parkCall(call, CallState.AWAITING_ROWS, keys, gate);
+            if (lastKeys == null) {
+                loans.widenChangedKeys(call, prediction.keys());
+            } else {
+                IdDependentKeys.copySpans(lastKeys, prediction.keys());
+            }
+            return new Wait(
+                    CallState.AWAITING_ROWS,
+                    prediction.keys(),
+                    plannedTimes.obtainGate(timeMs, call.keepsTransactionId));
         }
+        boolean hasBackoff = lock.getBackoffs().hasBackoff(call, starvation.parkedNs);
+        return new Wait(
+                CallState.AWAITING_ROWS, keys, hasBackoff ? obtainRetryGate() : IdReservations.findClosedGate(call));
     }
 
     /** Executes call twice on the same rows, and discards both executions. */
@@ -217,18 +272,26 @@ final class StarvingCalls {
         }
     }
 
-    /** Returns the gate for which a call must wait before the execution that has just succeeded is repeated, or null. */
+    /**
+     * Returns the gate for which a call must wait before the execution that has just succeeded is repeated. If it returns null,
+     * it allocates the call's reserved ID, which remains usable during a wait.
+     */
     @Nullable
     CallGate findLockGate(TransactionCall call) {
         boolean isExempt = !lock.isHeld()
                 || call.getState() == CallState.RESUMED_AFTER_LOCK
                 || call.function.isReadOnly()
                 || isPlanExempt(call.starvation)
+                || lock.isReservationExempt(call)
                 || !parkedCalls.hasCapacityForLockWait(
                         call, transaction.getLendableAccesses().getKeys());
-        return isExempt
+        CallGate gate = isExempt
                 ? null
                 : lock.findGate(call, transaction.getLendableAccesses().getKeys());
+        if (gate == null) {
+            idDependentKeys.allocateReservedId(call);
+        }
+        return gate;
     }
 
     /**

@@ -43,6 +43,16 @@ final class IntervalPlanner {
         }
     }
 
+    /** Gives each of keys that a present interval provides the spans of that interval. */
+    void widenToPresentIntervals(RowKeys keys) {
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            if (borrower.findPresentRow(keys.readKey(index, scratchKey)) instanceof BorrowedRow row
+                    && !row.isSingleKey()) {
+                keys.setSpans(index, row.spans);
+            }
+        }
+    }
+
     private static int computeSpans(KeyInterval previous, KeyInterval key) {
         int firstSpan = computeSpan(previous.firstKey, KeySpans.getFirstSpan(previous.spans), key.firstKey);
         int secondSpan = computeSpan(previous.secondKey, KeySpans.getSecondSpan(previous.spans), key.secondKey);

@@ -281,6 +281,29 @@ public final class LoanManager {
         return unusedRows.stream().anyMatch(row -> neededKeys.stream().noneMatch(row::isInTableOf));
     }
 
+    /** Lets a parked call request the intervals again that provide keys now. */
+    public void widenToPresentIntervals(RowKeys keys) {
+        intervalPlanner.widenToPresentIntervals(keys);
+    }
+
+    /** Returns whether a woken call with claims has borrowed a row that provides none of keys. */
+    public boolean hasUnusedRows(RowWaiter call, RowKeys keys) {
+        return !Objects.requireNonNull(call.reservation).listUnusedRows(keys).isEmpty();
+    }
+
+    /**
+     * Releases the claims of a woken call, counts their difference to accessedKeys as a key change, and gives the call a new
+     * timestamp. {@link #requestRows} must follow.
+     */
+    public void renewTimestamp(RowWaiter call, RowKeys accessedKeys) {
+        Reservation reservation = Objects.requireNonNull(call.reservation);
+        countKeyChanges(call, reservation.listUnusedRows(accessedKeys), accessedKeys);
+        reservation.releaseAll();
+        timestamps.recordWait(Objects.requireNonNull(call.timestamp), nowNs);
+        call.timestamp = timestamps.issueTimestamp(nowNs);
+        call.reservation = new Reservation(call, getWaiters(), false);
+    }
+
     /** Starts a wait for accessedKeys and a closed gate. Without a gate, a key must be missing. They replace the earlier keys. */
     public void requestRows(RowWaiter call, RowKeys accessedKeys, @Nullable CallGate gate) {
         borrower.claimGroupRows(call);
@@ -341,6 +364,13 @@ public final class LoanManager {
         RowKeys deferredKeys = reservation.takeDeferredKeys();
         return (deferredKeys == null || call.isAwaitingPredictedRows() || claimRows(reservation, deferredKeys, true))
                 && checkOutboxCapacity(reservation);
+    }
+
+    /** Continues the wait of a woken call with claims until a closed gate opens. */
+    public void waitForGate(RowWaiter call, CallGate gate) {
+        Reservation reservation = Objects.requireNonNull(call.reservation);
+        reservation.claimRow(gate);
+        waitForRows(reservation);
     }
 
     /** Returns true if the outbox can take changes of the claimed rows, and otherwise starts a wait. */

@@ -45,6 +45,11 @@ public abstract class RowWaiter extends GroupShare {
         return false;
     }
 
+    /** Returns whether a call that has claimed rows waits only for the executor, or is executing. */
+    public final boolean isReady() {
+        return reservation != null && reservation.isReady();
+    }
+
     public final boolean isParked() {
         return timestamp != null;
     }
