@@ -208,7 +208,8 @@ final class ScheduledCallFairnessTest {
 
     private void assertRanOnTime(Job job) {
         assertRanOnceInOrder(job);
-        listExecutions(job).forEach(execution -> assertAtMost(MAX_LATENESS_MS, execution.latenessMs(), "latenessMs"));
+        listExecutions(job)
+                .forEach(execution -> assertAtMost(MAX_LATENESS_MS, (double) execution.latenessMs(), "latenessMs"));
     }
 
     private void assertRanOnceInOrder(Job job) {
