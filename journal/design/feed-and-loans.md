@@ -50,7 +50,7 @@ loans, which includes every loan of a period that lasts until L. The replica che
 It also keeps the tables whose loans count, and those with withheld changes, since a consumer may omit tables later. If none of the remaining tables has withheld changes, only their own loans count from then on:
 fewer loans withhold nothing more. Otherwise the replay needs the loans of the omitted tables. Those name partitions, so the token must allow each such table that is lendable. Over HTTP the node replays, and any token for the remaining tables suffices.
 
-**Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second. While a partition has no withheld
+**Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second, unless its disk is full. While a partition has no withheld
 changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays.
 
 **Retention.** Each replica samples its loan records and fences every 10 s, or every quarter of a shorter retention. While one outlasts a sample, it **pins** the retained files from six samples before on, by a suffix of their names, so the pin

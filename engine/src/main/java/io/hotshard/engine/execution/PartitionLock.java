@@ -22,9 +22,28 @@ final class PartitionLock {
     /** Each opens when its call gets the lock, or when the queue is emptied. */
     private final Map<TransactionCall, CallGate> turnGatesByCall = new LinkedHashMap<>();
 
+    private final LockBackoffs backoffs = new LockBackoffs();
+
     private CallGate gate = new CallGate();
     /** 0 until the holder's first slice. */
     private long deadlineNs;
+
+    private int releaseCount;
+
+    /** Changes whenever a holder loses the lock. */
+    int getReleaseCount() {
+        return releaseCount;
+    }
+
+    /**
+     * Returns whether call has reserved its ID before the holder got the lock or its own ID. Only a finite number of such calls
+     * can change the holder's keys. If they waited, one would commit for each holder, or the holder would wait for them in turn.
+     */
+    boolean isReservationExempt(TransactionCall call) {
+        return call.reservedId != 0
+                && (call.lockReleaseCount != releaseCount
+                        || call.reservedId < keysByCall.firstEntry().getKey().reservedId);
+    }
 
     boolean isHeld() {
         return !keysByCall.isEmpty();
@@ -45,6 +64,17 @@ final class PartitionLock {
         return keysByCall.containsKey(call) && !isHolder(call)
                 ? turnGatesByCall.computeIfAbsent(call, _ -> new CallGate())
                 : null;
+    }
+
+    LockBackoffs getBackoffs() {
+        return backoffs;
+    }
+
+    void removeEndedCall(TransactionCall call) {
+        if (isHolder(call)) {
+            backoffs.resetBackoff(call);
+        }
+        releaseLock(call);
     }
 
     void releaseLock(TransactionCall call) {
@@ -97,5 +127,6 @@ final class PartitionLock {
         gate.openGate();
         gate = new CallGate();
         deadlineNs = 0;
+        releaseCount++;
     }
 }
