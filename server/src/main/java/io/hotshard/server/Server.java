@@ -196,7 +196,8 @@ public final class Server implements AutoCloseable {
                         node::getLeaderCallsPerSecond,
                         node.getHttpCallMonitor())
                 .addTo(router);
-        new WatchRoute(applications::getFrontEndSchemas, forwardingClients::getCurrentLoopClient).addTo(router);
+        new WatchRoute(applications::getFrontEndSchemas, forwardingClients::getCurrentLoopClient, node.getHeapBudget())
+                .addTo(router);
         new NodeListRoute(node::getClusterState).addTo(router);
         applications.addRoutes(router);
         quarantines.addRoutes(router);

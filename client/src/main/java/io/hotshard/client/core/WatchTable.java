@@ -12,7 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +38,9 @@ public final class WatchTable {
     /** The reads without a running poll. */
     private final NavigableSet<WatchedRead<?>> idleReads = new TreeSet<>(
             Comparator.<WatchedRead<?>>comparingLong(read -> read.nextPollNs).thenComparingLong(read -> read.sequence));
+
+    /** Any thread adds to it. */
+    private final Queue<WatchedRead<?>> readsWithClosedWatchers = new ConcurrentLinkedQueue<>();
 
     private long createdReadCount;
 
@@ -62,7 +67,7 @@ public final class WatchTable {
         @SuppressWarnings("unchecked") // The key's decoder determines T.
         WatchedRead<T> read = (WatchedRead<T>) readsByKey.get(key);
         if (read == null) {
-            read = new WatchedRead<>(key, call, decoder, createdReadCount++);
+            read = new WatchedRead<>(key, call, decoder, createdReadCount++, readsWithClosedWatchers::add);
             readsByKey.put(key, read);
             schedulePoll(read, clock.getMonotonicNs());
         } else if (!read.isPolling && !read.hasNewWatchers() && read.failureCount == 0) {
@@ -72,8 +77,9 @@ public final class WatchTable {
         read.addWatcher(watcher);
     }
 
-    /** Submits the polls that are due. */
+    /** Submits the polls that are due, and releases the reads whose watchers have all closed. */
     public void startDuePolls() {
+        removeUnwatchedReads();
         for (long nowNs = clock.getMonotonicNs(); getNextPollNs() <= nowNs; ) {
             WatchedRead<?> read = idleReads.first();
             idleReads.remove(read);
@@ -96,6 +102,15 @@ public final class WatchTable {
         readsByKey.clear();
         idleReads.clear();
         reads.forEach(read -> read.closeWatchers(error));
+    }
+
+    /** The result of a removed read's running poll has no listener. */
+    private void removeUnwatchedReads() {
+        for (WatchedRead<?> read; (read = readsWithClosedWatchers.poll()) != null; ) {
+            if (!read.hasOpenWatcher() && readsByKey.remove(read.key, read)) {
+                idleReads.remove(read);
+            }
+        }
     }
 
     private void schedulePoll(WatchedRead<?> read, long timeNs) {

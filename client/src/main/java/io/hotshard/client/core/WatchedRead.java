@@ -6,8 +6,8 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.Decoder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The watchers of one read and interval, and what they have last been given. The client's thread only, unless stated. */
@@ -25,19 +25,27 @@ final class WatchedRead<T> {
     int failureCount;
 
     private final Decoder<T> decoder;
-    /** They have been given lastResult, or an error with lastErrorCode. */
+    private final Consumer<WatchedRead<?>> closeListener;
+    /** They have been given the result of lastDigest, or an error with lastErrorCode. */
     private final List<Watcher<T>> currentWatchers = new ArrayList<>();
     /** They joined before the running poll began. */
     private final List<Watcher<T>> awaitingWatchers = new ArrayList<>();
     /** They wait for the next poll, since the running one can miss a write that preceded them. */
     private final List<Watcher<T>> newWatchers = new ArrayList<>();
 
-    private byte @Nullable [] lastResult;
+    private @Nullable ResultDigest lastDigest;
     private @Nullable ErrorCode lastErrorCode;
     private volatile long lastSuccessStartNs = Long.MIN_VALUE;
     private volatile boolean hasClosedWatchers;
 
-    WatchedRead(WatchTable.Key key, EncodedCall call, Decoder<T> decoder, long sequence) {
+    /** closeListener gets this read after each closed watcher, on any thread. */
+    WatchedRead(
+            WatchTable.Key key,
+            EncodedCall call,
+            Decoder<T> decoder,
+            long sequence,
+            Consumer<WatchedRead<?>> closeListener) {
+        this.closeListener = closeListener;
         this.key = key;
         this.call = call;
         this.decoder = decoder;
@@ -52,6 +60,19 @@ final class WatchedRead<T> {
     /** Any thread. */
     void reportClosedWatcher() {
         hasClosedWatchers = true;
+        closeListener.accept(this);
+    }
+
+    /** Searches from the newest watcher, since the oldest tend to close first. */
+    boolean hasOpenWatcher() {
+        for (List<Watcher<T>> watchers : List.of(newWatchers, awaitingWatchers, currentWatchers)) {
+            for (int index = watchers.size() - 1; index >= 0; index--) {
+                if (!watchers.get(index).isClosed()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     void addWatcher(Watcher<T> watcher) {
@@ -80,7 +101,8 @@ final class WatchedRead<T> {
 
     /** An unchanged result is neither decoded nor delivered, except for the watchers that have none. */
     void deliverResult(byte[] bytes) {
-        boolean isChanged = !Arrays.equals(bytes, lastResult);
+        ResultDigest digest = new ResultDigest(bytes);
+        boolean isChanged = lastDigest == null || !digest.hasSameResult(lastDigest);
         if (isChanged || !awaitingWatchers.isEmpty()) {
             T result;
             try {
@@ -99,7 +121,7 @@ final class WatchedRead<T> {
         }
         // Another thread may rely on this time only once every listener has the result.
         lastSuccessStartNs = pollStartNs;
-        lastResult = bytes;
+        lastDigest = digest;
         lastErrorCode = null;
         failureCount = 0;
     }
@@ -107,7 +129,7 @@ final class WatchedRead<T> {
     void deliverError(CallException error) {
         int firstIndex = error.getErrorCode() == lastErrorCode ? currentWatchers.size() : 0;
         moveWatchers(awaitingWatchers, currentWatchers);
-        lastResult = null;
+        lastDigest = null;
         lastErrorCode = error.getErrorCode();
         failureCount++;
         for (int index = firstIndex; index < currentWatchers.size(); index++) {

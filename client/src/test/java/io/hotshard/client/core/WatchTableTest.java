@@ -3,14 +3,17 @@ package io.hotshard.client.core;
 import static io.hotshard.client.EchoApplication.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Result;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.EchoApplication;
 import io.hotshard.client.EchoApplication.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -61,6 +64,43 @@ class WatchTableTest {
         assertEquals(10, cluster.attempts.size());
         recorders.forEach(recorder -> assertEquals(List.of("first", "later"), recorder.events));
         assertEquals(50, (cluster.nowNs - recorders.get(0).watch.getLastPollStartNs()) / 1e6, 2);
+    }
+
+    @Test
+    void releasesReadOnceItsLastWatcherHasClosed() {
+        Recorder first = new Recorder(600_000);
+        Recorder second = new Recorder(600_000);
+        advanceMs(200);
+        first.watch.close();
+        watches.startDuePolls();
+        assertNotEquals(Long.MAX_VALUE, watches.getNextPollNs());
+
+        second.watch.close();
+        watches.startDuePolls();
+        assertEquals(Long.MAX_VALUE, watches.getNextPollNs());
+    }
+
+    @Test
+    void detectsChangeOfLargeResultWithoutKeepingIt() {
+        Recorder recorder = new Recorder(100);
+        WatchedRead<Result<Message>> read = new WatchedRead<>(null, CALL, READ.getResultCodec(), 0, closedRead -> {});
+        read.addWatcher(recorder.watch);
+        String text = "x".repeat(100_000);
+        for (String suffix : List.of("a", "a", "b")) {
+            ByteWriter writer = new ByteWriter();
+            READ.getResultCodec().encode(Result.ok(new Message(7, text + suffix)), writer);
+            byte[] result = writer.toByteArray();
+            read.beginPoll(0);
+            read.deliverResult(result);
+            // A read that kept the array would take the next result for a change.
+            Arrays.fill(result, (byte) 0);
+        }
+
+        assertEquals(
+                List.of("a", "b"),
+                recorder.events.stream()
+                        .map(event -> event.substring(text.length()))
+                        .toList());
     }
 
     @Test

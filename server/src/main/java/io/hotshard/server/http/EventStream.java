@@ -2,10 +2,13 @@ package io.hotshard.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.Watch;
 import io.hotshard.client.core.WatchListener;
+import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one watch to a connection as server-sent events. It has one write in progress, and keeps only the newest result
- * behind it, so a peer that does not read holds a bounded amount of memory. It ends only with its connection or a failure.
+ * behind it, which it charges to {@link PendingEvents}. It ends only with its connection, a failure or a dropped result.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write means that the connection is gone, which ends the watch.
 final class EventStream implements StreamedBody {
@@ -37,10 +40,12 @@ final class EventStream implements StreamedBody {
 
     private static final long MEMORY_RETRY_DELAY_MS = 100;
 
+    private final PendingEvents pendingEvents;
     private final Function<WatchListener<CompletableFuture<byte[]>>, Watch> watchStarter;
 
     /** The listener of watchStarter gets encoded events. */
-    EventStream(Function<WatchListener<CompletableFuture<byte[]>>, Watch> watchStarter) {
+    EventStream(PendingEvents pendingEvents, Function<WatchListener<CompletableFuture<byte[]>>, Watch> watchStarter) {
+        this.pendingEvents = pendingEvents;
         this.watchStarter = watchStarter;
     }
 
@@ -68,19 +73,24 @@ final class EventStream implements StreamedBody {
                         writer::writeHeartbeat, HEARTBEAT_INTERVAL_MS, HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
         context.channel().closeFuture().addListener(_ -> {
             watch.close();
+            writer.replaceNextResult(null);
             heartbeats.cancel(false);
         });
     }
 
     /** Its state belongs to the connection's loop. */
-    private static final class EventWriter implements WatchListener<CompletableFuture<byte[]>> {
+    private final class EventWriter implements WatchListener<CompletableFuture<byte[]>> {
         private final ChannelHandlerContext context;
         private final UnsentByteLimit.Account account;
         /** It precedes nextResult. */
         private @Nullable CallException nextError;
 
         private @Nullable CompletableFuture<byte[]> nextResult;
-        /** Whether a write, a result's encoding or a delay will call {@link #resumeWriting}. */
+        /** The event of nextResult, once it is charged. */
+        private byte @Nullable [] retainedEvent;
+        /** The stream then ends after nextError, since only a new watch repeats an unchanged result. */
+        private boolean hasDroppedResult;
+        /** Whether a write or a delay will call {@link #resumeWriting}. */
         private boolean isWaiting;
 
         EventWriter(ChannelHandlerContext context, UnsentByteLimit.Account account) {
@@ -91,9 +101,43 @@ final class EventStream implements StreamedBody {
         @Override
         public void handleResult(CompletableFuture<byte[]> event) {
             runOnLoop(() -> {
-                nextResult = event;
-                writeNextEvent();
+                if (hasDroppedResult || !context.channel().isActive()) {
+                    return;
+                }
+                replaceNextResult(event);
+                event.whenComplete((bytes, _) -> runOnLoop(() -> {
+                    writeNextEvent();
+                    if (bytes != null) {
+                        retainIfPending(event, bytes);
+                    }
+                }));
             });
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private void retainIfPending(CompletableFuture<byte[]> event, byte[] bytes) {
+            if (event != nextResult || retainedEvent != null || bytes.length <= ReplyFrame.MAX_SMALL_REPLY_BYTES) {
+                return;
+            }
+            if (pendingEvents.tryRetainEvent(bytes)) {
+                retainedEvent = bytes;
+            } else {
+                hasDroppedResult = true;
+                handleError(new CallException(
+                        ErrorCode.OVERLOADED,
+                        Outcome.NOT_APPLIED,
+                        "the node ends the watch, because its watches have too many unread results",
+                        null,
+                        0));
+            }
+        }
+
+        void replaceNextResult(@Nullable CompletableFuture<byte[]> event) {
+            if (retainedEvent != null) {
+                pendingEvents.releaseEvent(retainedEvent);
+                retainedEvent = null;
+            }
+            nextResult = event;
         }
 
         /** A retryable error never replaces one such as COMMIT_LOST, after which results can go back. */
@@ -103,7 +147,7 @@ final class EventStream implements StreamedBody {
                 if (nextError == null || !error.getErrorCode().isRetryable()) {
                     nextError = error;
                 }
-                nextResult = null;
+                replaceNextResult(null);
                 writeNextEvent();
             });
         }
@@ -137,20 +181,19 @@ final class EventStream implements StreamedBody {
                         .body();
                 nextError = null;
                 writeBytes(formatEvent("error", json));
-            } else if (nextResult != null) {
+            } else if (hasDroppedResult) {
+                context.close();
+            } else if (nextResult != null && nextResult.isDone()) {
                 writeResult(nextResult);
             }
         }
 
         private void writeResult(CompletableFuture<byte[]> event) {
-            if (!event.isDone()) {
-                isWaiting = true;
-                event.whenCompleteAsync((_, _) -> resumeWriting(), context.executor());
-            } else if (event.isCompletedExceptionally()) {
+            if (event.isCompletedExceptionally()) {
                 // The watch would not repeat an unchanged result, whereas a new stream gets it.
                 context.close();
             } else if (HttpMemory.canHoldResult(event.resultNow().length, account)) {
-                nextResult = null;
+                replaceNextResult(null);
                 writeBytes(event.resultNow());
             } else {
                 isWaiting = true;

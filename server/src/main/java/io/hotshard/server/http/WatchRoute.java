@@ -9,6 +9,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.FunctionCall;
 import io.hotshard.client.core.WatchTable;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.json.LargeIntegers;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;
@@ -29,10 +30,13 @@ public final class WatchRoute {
 
     private final Supplier<FrontEndSchemas> schemaSupplier;
     private final Supplier<HotshardClient> clientSupplier;
+    private final PendingEvents pendingEvents;
     private final ResultFormatter formatter = new ResultFormatter();
 
     /** The suppliers are called on the connection's event loop. */
-    public WatchRoute(Supplier<FrontEndSchemas> schemaSupplier, Supplier<HotshardClient> clientSupplier) {
+    public WatchRoute(
+            Supplier<FrontEndSchemas> schemaSupplier, Supplier<HotshardClient> clientSupplier, HeapBudget heap) {
+        this.pendingEvents = new PendingEvents(heap);
         this.schemaSupplier = schemaSupplier;
         this.clientSupplier = clientSupplier;
     }
@@ -61,6 +65,7 @@ public final class WatchRoute {
             return schemas.confirmRefusal(call, refusal).thenCompose(_ -> CompletableFuture.failedFuture(refusal));
         }
         return CompletableFuture.completedFuture(ApiResponse.createEventStream(new EventStream(
+                pendingEvents,
                 listener -> clientSupplier.get().watchCall(functionName, read, encoder, interval, listener))));
     }
 

@@ -11,6 +11,8 @@ import io.hotshard.api.Outcome;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.Watch;
 import io.hotshard.client.core.WatchListener;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.engine.heap.HeapPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -26,6 +28,10 @@ import org.junit.jupiter.api.Test;
 class EventStreamTest extends ChannelOutboundHandlerAdapter implements Watch {
     private static final Pattern EVENT_DATA = Pattern.compile("data: (?:\\{\"error\":\")?(\\w+)");
 
+    private static final int LARGE_RESULT_BYTES = 100_000;
+
+    private final HeapBudget heap = new HeapBudget(HeapBudget.DEFAULT_BYTES);
+    private final PendingEvents pendingEvents = new PendingEvents(heap);
     private final HttpPeer peer = new HttpPeer();
     private WatchListener<CompletableFuture<byte[]>> listener;
     private boolean isPeerReading = true;
@@ -38,7 +44,7 @@ class EventStreamTest extends ChannelOutboundHandlerAdapter implements Watch {
                 HttpMethod.GET,
                 WatchRoute.PATH,
                 Access.PUBLIC,
-                _ -> completedFuture(ApiResponse.createEventStream(new EventStream(newListener -> {
+                _ -> completedFuture(ApiResponse.createEventStream(new EventStream(pendingEvents, newListener -> {
                     listener = newListener;
                     return this;
                 }))));
@@ -70,6 +76,49 @@ class EventStreamTest extends ChannelOutboundHandlerAdapter implements Watch {
         slowEvent.complete(formatResult(1));
 
         assertEquals(List.of("2"), readEvents());
+    }
+
+    @Test
+    void chargesUnwrittenResultUntilItIsWritten() {
+        isPeerReading = false;
+        listener.handleResult(completedFuture(formatResult(0)));
+        listener.handleResult(completedFuture(formatLargeResult()));
+        assertTrue(heap.getUsedBytes(HeapPool.HTTP_REQUESTS) >= LARGE_RESULT_BYTES);
+
+        isPeerReading = true;
+        peer.channel.flush();
+        assertEquals(2, readEvents().size());
+        assertEquals(0, heap.getUsedBytes(HeapPool.HTTP_REQUESTS));
+    }
+
+    @Test
+    void releasesUnwrittenResultWhenPeerCloses() {
+        isPeerReading = false;
+        listener.handleResult(completedFuture(formatResult(0)));
+        listener.handleResult(completedFuture(formatLargeResult()));
+        endsWatchWhenPeerCloses();
+
+        assertEquals(0, heap.getUsedBytes(HeapPool.HTTP_REQUESTS));
+    }
+
+    @Test
+    void endsWithErrorIfUnwrittenResultsFillTheirMemory() {
+        byte[] sharedEvent = formatLargeResult();
+        assertTrue(pendingEvents.tryRetainEvent(sharedEvent));
+        assertTrue(pendingEvents.tryRetainEvent(new byte[(int) heap.getLimitBytes(HeapPool.HTTP_REQUESTS) / 2]));
+        isPeerReading = false;
+        listener.handleResult(completedFuture(formatResult(0)));
+        listener.handleResult(completedFuture(sharedEvent));
+        listener.handleResult(completedFuture(formatLargeResult()));
+        isPeerReading = true;
+        peer.channel.flush();
+
+        assertEquals(List.of("0", "OVERLOADED"), readEvents());
+        assertTrue(isClosed);
+    }
+
+    private static byte[] formatLargeResult() {
+        return EventStream.formatEvent("result", "7".repeat(LARGE_RESULT_BYTES).getBytes(UTF_8));
     }
 
     @Test
