@@ -141,6 +141,24 @@ final class LimitScenarioTest {
     }
 
     @Test
+    void keepsScheduledCallPendingUntilTheOwnerOfItsRowHasMemoryAgain() {
+        try (Scenario scenario = Scenario.startWithRowMemory(ROW_MEMORY_BYTES)) {
+            List<CounterId> largeCounters = scenario.getCounterIds(OWNER, 1, 20);
+            scenario.sendPaddedCall(INCREMENT, OWNER, largeCounters, LARGE_ROW_BYTES)
+                    .awaitResult();
+            CounterId counter = scenario.getCounterId(OWNER, 0);
+            scenario.sendPaddedCall(INCREMENT_LATER, HOME, List.of(counter), LARGE_ROW_BYTES)
+                    .awaitResult();
+            scenario.cluster.runFor(2 * DELAY_MS);
+            assertEquals(0, scenario.sendCall(READ, OWNER, counter).awaitCount());
+
+            scenario.sendPaddedCall(INCREMENT, OWNER, largeCounters, 0).awaitResult();
+            scenario.cluster.runFor(10_000);
+            assertEquals(1, scenario.sendCall(READ, OWNER, counter).awaitCount());
+        }
+    }
+
+    @Test
     void movesLeadershipFromFullDiskAndResumesWhenSpaceReturns() {
         try (Scenario scenario = Scenario.startCluster()) {
             CounterId counter = scenario.getCounterId(HOME, 0);

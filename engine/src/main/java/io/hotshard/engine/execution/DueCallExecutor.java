@@ -22,6 +22,9 @@ final class DueCallExecutor {
     /** What the row of a scheduled call takes besides the arguments: its key, the home partition and the function ID. */
     private static final int ROW_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
+    /** Lets a call change a number in a row of a full owner. A new row takes more. */
+    private static final int MAX_OWNER_GROWTH_BYTES = 15;
+
     /** Allows for a scan, which waits for one lent row at a time. */
     private static final int MAX_DISCARDED_EXECUTION_COUNT = 1000;
 
@@ -103,6 +106,12 @@ final class DueCallExecutor {
                     && status == Status.OK
                     && writeApplier.measureLocalGrowthBytes() >= ROW_OVERHEAD_BYTES + call.argumentBytes) {
                 scheduler.deferCall(call, diskRefusal);
+                endCall(call);
+                return;
+            }
+            String ownerRefusal = status == Status.OK ? writeApplier.findOwnerRefusal(MAX_OWNER_GROWTH_BYTES) : null;
+            if (ownerRefusal != null) {
+                scheduler.recordFailure(call.key, ownerRefusal);
                 endCall(call);
                 return;
             }

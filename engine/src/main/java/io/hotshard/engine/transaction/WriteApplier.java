@@ -49,10 +49,15 @@ public final class WriteApplier {
         if (localRefusal != null && measureLocalGrowthBytes() > 0) {
             return localRefusal;
         }
-        return accesses.mayHaveFullOwner() ? findOwnerRefusal() : null;
+        return findOwnerRefusal(0);
     }
 
-    private @Nullable String findOwnerRefusal() {
+    /** Returns why the write set is refused if it would add more than maxGrowthBytes to the rows of full owners, or null. */
+    public @Nullable String findOwnerRefusal(int maxGrowthBytes) {
+        return accesses.mayHaveFullOwner() ? findRefusalOfFullOwner(maxGrowthBytes) : null;
+    }
+
+    private @Nullable String findRefusalOfFullOwner(int maxGrowthBytes) {
         long growthBytes = 0;
         int fullShardId = 0;
         for (int index = 0; index < accessSet.getAccessCount(); index++) {
@@ -63,7 +68,7 @@ public final class WriteApplier {
                 fullShardId = write.borrowedRow.getOwnerShardId();
             }
         }
-        return growthBytes > 0
+        return growthBytes > maxGrowthBytes
                 ? "shard " + fullShardId + " is out of memory or disk space, so the rows that it lends cannot grow"
                 : null;
     }
