@@ -17,6 +17,11 @@ public interface FunctionMonitor {
     /** Throws {@link FunctionRefusedException} if the code must not run. {@link #endExecution} may follow either way. */
     default void beginExecution(TransactionFunction<?, ?> function, Phase phase) {}
 
+    /** Like {@link #beginExecution(TransactionFunction, Phase)}, and attributes a timeout to the call's partition. */
+    default void beginExecution(TransactionFunction<?, ?> function, Phase phase, long partitionHash) {
+        beginExecution(function, phase);
+    }
+
     /** Throws if the current execution has exceeded a limit, even if its code caught the error. */
     default void checkLimits() {}
 

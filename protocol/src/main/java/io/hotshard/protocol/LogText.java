@@ -5,6 +5,13 @@ import java.io.StringWriter;
 
 /** Makes text that can quote a caller safe for a log and a terminal: it starts no line and no control sequence. */
 public final class LogText {
+    private static final int MAX_STACK_TRACE_CHARS = 64 * 1024;
+
+    /** Ends the traversal of the causes and suppressed exceptions, each of which can repeat a long message. */
+    private static final class LengthExceededException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private LogText() {}
 
     public static String escapeControlCharacters(String text) {
@@ -36,15 +43,24 @@ public final class LogText {
         return text.substring(0, Character.isHighSurrogate(text.charAt(maxChars - 1)) ? maxChars - 1 : maxChars);
     }
 
-    /** Returns one line for each frame and each cause. */
+    /** Returns one line for each frame and each cause, up to about MAX_STACK_TRACE_CHARS. */
     public static String formatStackTrace(Throwable thrown) {
         StringWriter text = new StringWriter();
-        thrown.printStackTrace(new PrintWriter(text) {
+        PrintWriter printer = new PrintWriter(text) {
             @Override
             public void println(Object line) {
-                println(escapeControlCharacters(String.valueOf(line)));
+                int remainingChars = MAX_STACK_TRACE_CHARS - text.getBuffer().length();
+                if (remainingChars <= 0) {
+                    throw new LengthExceededException();
+                }
+                println(escapeControlCharacters(truncateText(String.valueOf(line), remainingChars)));
             }
-        });
+        };
+        try {
+            thrown.printStackTrace(printer);
+        } catch (LengthExceededException e) {
+            text.write("...");
+        }
         return text.toString().stripTrailing();
     }
 }

@@ -17,6 +17,7 @@ public final class ByteWriter {
 
     private byte[] array;
     private int length;
+    private long maxLength = Long.MAX_VALUE;
 
     public ByteWriter() {
         this(64);
@@ -50,6 +51,18 @@ public final class ByteWriter {
         if (array.length > maxCapacity) {
             array = new byte[Math.min(maxCapacity, 1024)];
         }
+    }
+
+    /**
+     * Until {@link #removeLimit}, a write throws {@link LengthLimitException} instead of growing the array for output that
+     * exceeds byteCount further bytes. Output that fits in the array passes, so the caller must still check its length.
+     */
+    public void limitAppendedBytes(int byteCount) {
+        maxLength = (long) length + byteCount;
+    }
+
+    public void removeLimit() {
+        maxLength = Long.MAX_VALUE;
     }
 
     public byte[] toByteArray() {
@@ -221,6 +234,10 @@ public final class ByteWriter {
 
     /** Separate, so that the compiler does not copy it into every write. */
     private void growArray(int byteCount) {
+        // An encoder can reserve MAX_VAR_LONG_BYTES for each byte that it writes.
+        if ((long) length + byteCount / MAX_VAR_LONG_BYTES > maxLength) {
+            throw new LengthLimitException(maxLength);
+        }
         array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), 2 * array.length));
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.api.codec;
 
 import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.Limits;
 import io.hotshard.api.codec.GeneratedCodec.Mode;
 import io.hotshard.api.codec.RecordSchema.Component;
 import java.util.Arrays;
@@ -271,12 +272,12 @@ final class ValueCodecs {
                 return UNMEASURABLE;
             }
             long byteCount = ByteWriter.MAX_VAR_LONG_BYTES;
-            for (int i = 0; i < elements.size() && byteCount < UNMEASURABLE; i++) {
+            for (int i = 0; i < elements.size() && byteCount <= Limits.MAX_ROW_BYTES; i++) {
                 Object element = elements.get(i);
                 byteCount +=
                         element == null && !elementsOptional ? UNMEASURABLE : elementCodec.measureMaxBytes(element);
             }
-            return byteCount;
+            return byteCount <= Limits.MAX_ROW_BYTES ? byteCount : UNMEASURABLE;
         }
 
         @Override

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and answers the calls that are misdirected or invalid in any version. */
 final class CallDecoder {
+    /** Bounds the encoding of arguments that their constructor has expanded. */
+    private static final int MAX_CONSTRUCTED_BYTES = 16 * Limits.MAX_ARGUMENT_BYTES;
+
     private final FunctionRunner runner;
     private final BiConsumer<Caller, byte[]> replySender;
     private final Consumer<TransactionFunction<?, ?>> pausedReadCounter;
@@ -153,7 +156,7 @@ final class CallDecoder {
     private boolean bindArguments(
             ClientCall call, Catalog catalog, TransactionFunction<?, ?> function, CallFrame frame) {
         try {
-            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
+            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS, call.partitionHash);
         } catch (FunctionRefusedException refusal) {
             return refuseArguments(catalog, call, frame, function, FunctionRunner.describeRefusal(refusal), true);
         }
@@ -199,7 +202,7 @@ final class CallDecoder {
     boolean tryRestoreArguments(ClientCall call) {
         long selectedHomeHash = call.selectedHomeHash;
         try {
-            call.catalog.getMonitor().beginExecution(call.function, Phase.ARGUMENTS);
+            call.catalog.getMonitor().beginExecution(call.function, Phase.ARGUMENTS, call.partitionHash);
             Record arguments = call.function.getArgumentCodec().decode(call.wrapArguments(argumentReader));
             call.bindArguments(call.catalog, call.function, arguments, call.argumentBytes);
             return call.selectedHomeHash == selectedHomeHash;
@@ -307,11 +310,12 @@ final class CallDecoder {
 
     private <A extends Record> boolean tryEncodeArguments(TransactionFunction<A, ?> function, Record arguments) {
         constructedArguments.clearAndTrim(Limits.MAX_ARGUMENT_BYTES);
+        constructedArguments.limitAppendedBytes(MAX_CONSTRUCTED_BYTES);
         try {
             function.getArgumentCodec().encode(function.getArgumentType().cast(arguments), constructedArguments);
-            return true;
+            return constructedArguments.getLength() <= MAX_CONSTRUCTED_BYTES;
         } catch (RuntimeException _) {
-            // No client can send values that have no encoding.
+            // No client can send values that have no encoding, or such a long one.
             return false;
         }
     }

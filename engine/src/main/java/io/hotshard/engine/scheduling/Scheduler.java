@@ -10,6 +10,7 @@ import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.LengthLimitException;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ScheduledCallHeader;
@@ -90,17 +91,21 @@ public final class Scheduler implements ScheduledCallEncoder {
             ByteWriter output) {
         header.encodeHeader(output);
         int argumentOffset = output.getLength();
-        function.getArgumentCodec().encode(arguments, output);
+        // The margin is for the trailing nulls.
+        output.limitAppendedBytes(2 * Limits.MAX_ARGUMENT_BYTES);
+        try {
+            function.getArgumentCodec().encode(arguments, output);
+        } catch (LengthLimitException _) {
+            throw discardArguments(function, output, argumentOffset);
+        } finally {
+            output.removeLimit();
+        }
         if (output.getLength() - argumentOffset > Limits.MAX_ARGUMENT_BYTES) {
             // A deploy can have appended these to a call that reschedules itself. Each is one zero byte.
             output.truncate(output.getLength() - RecordAccess.countTrailingNulls(arguments));
         }
         if (output.getLength() - argumentOffset > Limits.MAX_ARGUMENT_BYTES) {
-            throw new HotshardException(
-                    ErrorCode.TOO_LARGE,
-                    Outcome.NOT_APPLIED,
-                    "the arguments of scheduled function " + function + " exceed " + Limits.MAX_ARGUMENT_BYTES
-                            + " bytes");
+            throw discardArguments(function, output, argumentOffset);
         }
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
         ScheduledCall key = new ScheduledCall(dueMs, getCallIdPrefix() ^ id);
@@ -110,6 +115,16 @@ public final class Scheduler implements ScheduledCallEncoder {
             reservedPermits.reservePermit(dueMs, metadata.getTimeMs());
         }
         return key;
+    }
+
+    /** The function can catch the returned error, and go on writing to output. */
+    private static HotshardException discardArguments(
+            TransactionFunction<?, ?> function, ByteWriter output, int argumentOffset) {
+        output.truncate(argumentOffset);
+        return new HotshardException(
+                ErrorCode.TOO_LARGE,
+                Outcome.NOT_APPLIED,
+                "the arguments of scheduled function " + function + " exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
     }
 
     public void trimBuffer(int maxBytes) {
@@ -271,7 +286,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         if (function == null) {
             throw new MalformedDataException("the application has no function with functionId=" + functionId);
         }
-        catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
+        catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS, header.homeHash());
         int argumentBytes = row.getRemainingBytes();
         call.bindArguments(catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
         // The row belongs to the partition that scheduled it, whatever a later version selects.

@@ -12,6 +12,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.LengthLimitException;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.TransactionCall;
@@ -70,7 +71,7 @@ public final class FunctionRunner {
         int replyOffset = output.getLength();
         transaction.begin(call);
         try {
-            monitor.beginExecution(call.function, Phase.BODY);
+            monitor.beginExecution(call.function, Phase.BODY, call.partitionHash);
         } catch (FunctionRefusedException refusal) {
             return refuseCall(call, refusal, output);
         }
@@ -78,7 +79,7 @@ public final class FunctionRunner {
             Status status = encodeResult(call.function, call.requireArguments(), transaction, output);
             monitor.checkLimits();
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
-                throw AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
+                throw createResultLimitError();
             }
             if (status == Status.OK) {
                 transaction.checkWrites();
@@ -121,7 +122,7 @@ public final class FunctionRunner {
             String message = formatSafely(thrown, () -> String.valueOf(thrown.getMessage()), MAX_MESSAGE_CHARS);
             return new CallError(exception.getErrorCode(), Outcome.NOT_APPLIED, message);
         }
-        String message = formatSafely(thrown, () -> function + ": " + thrown, MAX_MESSAGE_CHARS);
+        String message = formatSafely(thrown, () -> function + ": " + describeThrowable(thrown), MAX_MESSAGE_CHARS);
         return new CallError(defaultCode, Outcome.NOT_APPLIED, message);
     }
 
@@ -200,7 +201,18 @@ public final class FunctionRunner {
         Result<V> result = function.getBody()
                 .execute(transaction, function.getArgumentType().cast(arguments));
         output.writeByte(ReplyFrame.RESULT);
-        function.getResultCodec().encode(result, output);
+        output.limitAppendedBytes(Limits.MAX_RESULT_BYTES);
+        try {
+            function.getResultCodec().encode(result, output);
+        } catch (LengthLimitException _) {
+            throw createResultLimitError();
+        } finally {
+            output.removeLimit();
+        }
         return result.commitsWrites() ? Status.OK : Status.REJECTED;
+    }
+
+    private static HotshardException createResultLimitError() {
+        return AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
     }
 }

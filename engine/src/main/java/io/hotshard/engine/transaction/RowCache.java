@@ -178,7 +178,11 @@ public final class RowCache {
     }
 
     private <R extends Record> boolean tryReplaceResizedRow(Entry entry, RowCodec<R> codec, R row) {
-        // The row may hold a mutable list.
+        // The row may hold a mutable list, which has no measure. Its copy would repeat every array that the elements
+        // share.
+        if (codec.measureMaxBytes(row) > Limits.MAX_ROW_BYTES && !RowEncoder.isWithinLimit(codec, row, value)) {
+            return false;
+        }
         R copy = codec.copyValue(row);
         long maxBytes = codec.measureMaxBytes(copy);
         if (maxBytes > Limits.MAX_ROW_BYTES) {

@@ -188,7 +188,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
         if (entry == null || readOnly || bypassesCache || !rowCache.tryReplaceRow(entry, codec, row)) {
             int offset = values.getLength();
-            codec.encodeValue(row, values);
+            RowEncoder.encodeRow(table, row, values);
             appendUnknownFields(table, partitionId, firstKey, secondKey, row, offset);
             putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
             invalidateCacheEntry(entry);
@@ -308,6 +308,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         RowAccess access = accessWrittenRow(table, partitionId, firstKey, secondKey);
         int length = values.getLength() - offset;
         if (length > Limits.MAX_ROW_BYTES) {
+            values.truncate(offset);
             throw AccessSet.createLimitError("a row of table " + access.table + " has " + length
                     + " bytes; the limit is " + Limits.MAX_ROW_BYTES);
         }
@@ -504,7 +505,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             if (unknownBytes.getLength() > 0) {
                 unknownFields.retainFields(table, key, row, new ByteReader(unknownBytes.toByteArray()), true);
             }
-            table.getRowCodec().encodeValue(row, values);
+            RowEncoder.encodeRow(table, row, values);
             appendUnknownFields(table, partitionId, firstKey, secondKey, row, offset);
         }
         putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));

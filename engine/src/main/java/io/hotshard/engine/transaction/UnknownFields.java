@@ -81,7 +81,7 @@ final class UnknownFields {
         } else if (isWritable && findLaterLayout(table) != null) {
             // The constructor can have changed a stored list, so row is encoded again.
             ByteWriter bytes = new ByteWriter();
-            table.getRowCodec().encodeValue(row, bytes);
+            RowEncoder.encodeRow(table, row, bytes);
             bytes.writeBytes(readRow.unknownBytes);
             readRow.values.add(new ReadValue(bytes.toByteArray(), listNestedRecords(row)));
         }

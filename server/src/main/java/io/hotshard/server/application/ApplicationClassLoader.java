@@ -21,6 +21,7 @@ import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /**
  * Defines the classes of one jar, with the calls of {@link ExecutionGuard} inserted. Its classes and resources take precedence
@@ -125,6 +126,8 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     private byte[] instrumentClass(byte[] classFile) {
         ClassReader reader = new ClassReader(classFile);
         ClassWriter writer = new ClassWriter(0);
+        // It lacks the methods of MethodReferenceRewriter, whose only local variables are their parameters.
+        Map<String, Integer> maxLocalsByMethod = OperandCheckInserter.readMaxLocals(reader);
         ClassVisitor instrumenter = new ClassVisitor(Opcodes.ASM9, writer) {
             @Override
             public MethodVisitor visitMethod(
@@ -135,7 +138,13 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
                 MethodVisitor output =
                         new SelectorRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
-                return new GuardInserter(countsEntries, new ServiceLoaderRewriter(reader.getClassName(), output));
+                return new OperandCheckInserter(
+                        maxLocalsByMethod.getOrDefault(
+                                name + descriptor, Type.getArgumentsAndReturnSizes(descriptor) >> 2),
+                        new GuardInserter(
+                                countsEntries,
+                                name.equals("<clinit>"),
+                                new ServiceLoaderRewriter(reader.getClassName(), output)));
             }
         };
         reader.accept(new MethodReferenceRewriter(reader, instrumenter), 0);

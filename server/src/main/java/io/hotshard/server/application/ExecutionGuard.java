@@ -21,6 +21,8 @@ public final class ExecutionGuard implements FunctionMonitor {
     /** Smaller arrays accumulate slowly enough for the watchdog. */
     private static final int MIN_CHARGED_ARRAY_LENGTH = 16_384;
 
+    private static final double MIN_CHECKED_ESTIMATE_NS = 100_000;
+
     private static final int COLD_START_RETRY_COUNT = 3;
 
     private static final FastThreadLocal<ThreadBudget> CURRENT_BUDGET = new FastThreadLocal<>() {
@@ -61,10 +63,25 @@ public final class ExecutionGuard implements FunctionMonitor {
         }
     }
 
+    public static void beginClassInitializer() {
+        CURRENT_BUDGET.get().beginClassInitializer();
+    }
+
+    public static void endClassInitializer() {
+        CURRENT_BUDGET.get().endClassInitializer();
+    }
+
     /** Precedes an allocation, which could exhaust the heap before the next tick. */
     public static void chargeArray(int length, int elementBytes) {
         if (length >= MIN_CHARGED_ARRAY_LENGTH) {
             CURRENT_BUDGET.get().chargeArray(length, elementBytes);
+        }
+    }
+
+    /** Precedes a JDK call that nothing can interrupt, and that takes about estimatedNs of CPU time. */
+    static void checkEstimate(double estimatedNs) {
+        if (estimatedNs >= MIN_CHECKED_ESTIMATE_NS) {
+            CURRENT_BUDGET.get().checkEstimate(estimatedNs);
         }
     }
 
@@ -88,12 +105,17 @@ public final class ExecutionGuard implements FunctionMonitor {
 
     @Override
     public void beginExecution(TransactionFunction<?, ?> function, Phase phase) {
+        beginExecution(function, phase, ThreadBudget.NO_PARTITION);
+    }
+
+    @Override
+    public void beginExecution(TransactionFunction<?, ?> function, Phase phase, long partitionHash) {
         Quarantines quarantines = Watchdog.getQuarantines();
         if (quarantines != null) {
             quarantines.checkEntryPoint(releaseId, function.getName(), phase);
         }
         ThreadBudget budget = CURRENT_BUDGET.get();
-        budget.beginExecution(releaseId, function.getName(), phase);
+        budget.beginExecution(releaseId, function.getName(), phase, partitionHash);
         budget.replaceContextLoader(loader);
     }
 

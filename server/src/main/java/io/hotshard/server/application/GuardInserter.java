@@ -22,25 +22,41 @@ final class GuardInserter extends MethodVisitor {
             Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
                     + "|lang/String\\.repeat|nio/ByteBuffer\\.allocate)\\([^)]*I\\).*");
 
+    private static final Pattern COLLECTION_COMPARISON =
+            Pattern.compile("java/util/[\\w/]+\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z");
+
     private static final Pattern RANGE = Pattern.compile("java/util/stream/(Int|Long)Stream\\.range(Closed)?\\(.*");
     /** Methods that return a stream of any length. Any class can inherit those of RandomGenerator. */
     private static final Pattern STREAM_GENERATOR = Pattern.compile(
             ".*\\.(iterate|generate|ints|longs|doubles|datesUntil)\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;");
 
     private final boolean countsEntries;
+    private final boolean isClassInitializer;
     private final Set<Label> visitedLabels = new HashSet<>();
 
-    GuardInserter(boolean countsEntries, MethodVisitor output) {
+    GuardInserter(boolean countsEntries, boolean isClassInitializer, MethodVisitor output) {
         super(Opcodes.ASM9, output);
+        this.isClassInitializer = isClassInitializer;
         this.countsEntries = countsEntries;
     }
 
     @Override
     public void visitCode() {
         super.visitCode();
+        if (isClassInitializer) {
+            emitGuardCall("beginClassInitializer", "()V");
+        }
         if (countsEntries) {
             emitGuardCall("countStep", "()V");
         }
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+        if (isClassInitializer && opcode == Opcodes.RETURN) {
+            emitGuardCall("endClassInitializer", "()V");
+        }
+        super.visitInsn(opcode);
     }
 
     @Override
@@ -104,6 +120,14 @@ final class GuardInserter extends MethodVisitor {
         String method = owner + "." + name + descriptor;
         if (SIZED_ALLOCATION.matcher(method).matches()) {
             chargeArray(getAllocatedElementBytes(owner, descriptor));
+        }
+        if (COLLECTION_COMPARISON.matcher(method).matches()) {
+            super.visitMethodInsn(
+                    Opcodes.INVOKESTATIC,
+                    Type.getInternalName(GuardedCollections.class),
+                    "guardOperand",
+                    "(Ljava/util/Collection;)Ljava/util/Collection;",
+                    false);
         }
         if (RANGE.matcher(method).matches()) {
             super.visitInsn(name.equals("rangeClosed") ? Opcodes.ICONST_1 : Opcodes.ICONST_0);

@@ -27,7 +27,10 @@ final class ThreadBudget {
     }
 
     /** It holds only if the thread's own reading of its allocated bytes exceeds maxAllocatedBytes. */
-    private record Violation(long sequence, String message, boolean timeout, long maxAllocatedBytes) {}
+    private record Violation(long sequence, String message, boolean timeout, long maxAllocatedBytes, Limits limits) {}
+
+    /** The partition hash of the executions that serve no call. */
+    static final long NO_PARTITION = 0;
 
     private static final long UNCONDITIONAL = Long.MIN_VALUE;
     private static final long MIN_RUNAWAY_STEP_COUNT = 1_000_000;
@@ -57,11 +60,17 @@ final class ThreadBudget {
     /** The thread's allocated bytes before the first of them. */
     private long allocatedBytesBeforeArrays;
 
+    /** The number of running class initializers, and the limits outside them. */
+    private int initializerDepth;
+
+    private Limits outerLimits = Limits.CALL;
+
     private long releaseId;
     /** Null during the initialization of an application. */
     private @Nullable String functionName;
 
     private Phase phase = Phase.BODY;
+    private long partitionHash;
 
     private volatile Limits limits = Limits.CALL;
     private volatile boolean tickObserved;
@@ -93,14 +102,20 @@ final class ThreadBudget {
         limits = newLimits;
     }
 
-    /** Throws FunctionRefusedException for an entry point that has timed out too often. */
     void beginExecution(long newReleaseId, @Nullable String newFunctionName, Phase newPhase) {
+        beginExecution(newReleaseId, newFunctionName, newPhase, NO_PARTITION);
+    }
+
+    /** Throws FunctionRefusedException for an entry point that has timed out too often. */
+    void beginExecution(long newReleaseId, @Nullable String newFunctionName, Phase newPhase, long newPartitionHash) {
         if (throttle.isActive() && newFunctionName != null) {
-            throttle.checkEntryPoint(new EntryPoint(newReleaseId, newFunctionName, newPhase), clockNs.getAsLong());
+            throttle.checkEntryPoint(
+                    new EntryPoint(newReleaseId, newFunctionName, newPhase), newPartitionHash, clockNs.getAsLong());
         }
         releaseId = newReleaseId;
         functionName = newFunctionName;
         phase = newPhase;
+        partitionHash = newPartitionHash;
         arrayBytes = 0;
         sequence.setRelease((sequence.getPlain() + 1) | 1);
     }
@@ -113,8 +128,11 @@ final class ThreadBudget {
     /** Returns whether a tick fell into the execution. That bounds a series of slow executions to about one tick. */
     boolean endExecution() {
         thread.setContextClassLoader(serverLoader);
+        while (initializerDepth > 0) {
+            endClassInitializer();
+        }
         if (tickObserved && hasTimedOut() && functionName != null && scratchGroup == null) {
-            throttle.recordTimeout(new EntryPoint(releaseId, functionName, phase), clockNs.getAsLong());
+            throttle.recordTimeout(new EntryPoint(releaseId, functionName, phase), partitionHash, clockNs.getAsLong());
         }
         sequence.setOpaque((sequence.getPlain() + 1) & ~1L);
         if (!tickObserved) {
@@ -122,6 +140,21 @@ final class ThreadBudget {
         }
         tickObserved = false;
         return true;
+    }
+
+    /** An initializer that the limits of a call interrupted would leave its class unusable. */
+    void beginClassInitializer() {
+        if (isRunning(sequence.getPlain()) && initializerDepth++ == 0) {
+            outerLimits = limits;
+            limits = Limits.INITIALIZATION;
+        }
+    }
+
+    /** For an initializer that throws, {@link #endExecution} calls it. */
+    void endClassInitializer() {
+        if (initializerDepth > 0 && --initializerDepth == 0) {
+            limits = outerLimits;
+        }
     }
 
     void countStep() {
@@ -137,9 +170,18 @@ final class ThreadBudget {
         }
         arrayBytes = Math.min(arrayBytes, allocatedBytes - allocatedBytesBeforeArrays) + (long) length * elementBytes;
         if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
-            recordViolation(createAllocationViolation(sequence.getPlain(), UNCONDITIONAL), 0);
+            recordViolation(createAllocationViolation(sequence.getPlain(), UNCONDITIONAL, limits), 0);
         }
         checkLimits();
+    }
+
+    /** The estimate does not depend on the JIT, so its error is no timeout that a retry could avoid. */
+    void checkEstimate(double estimatedNs) {
+        if (estimatedNs > TimeUnit.MILLISECONDS.toNanos(limits.hardCpuMs())) {
+            throw new ResourceLimitError(
+                    "an operation on a huge number would use more than " + limits.hardCpuMs() + " ms of CPU time");
+        }
+        countStep();
     }
 
     /** Throws at every step after a violation, so that a catch block cannot continue a loop. */
@@ -147,6 +189,7 @@ final class ThreadBudget {
         Violation current = violation;
         if (current != null
                 && current.sequence() == sequence.getPlain()
+                && (initializerDepth == 0 || current.limits().equals(limits))
                 && THREADS.getCurrentThreadAllocatedBytes() > current.maxAllocatedBytes()) {
             throw new ResourceLimitError(current.message());
         }
@@ -199,14 +242,16 @@ final class ThreadBudget {
         }
         lastCpuNs = cpuNs;
         initialAllocatedBytes = Math.min(initialAllocatedBytes, allocatedBytes);
+        // The thread can change them meanwhile.
+        Limits limits = this.limits;
         long maxCpuMs =
                 stepCount - initialStepCount >= MIN_RUNAWAY_STEP_COUNT ? limits.softCpuMs() : limits.hardCpuMs();
         if (allocatedBytes - initialAllocatedBytes > limits.allocatedBytes()) {
             long maxAllocatedBytes = initialAllocatedBytes + limits.allocatedBytes();
-            recordViolation(createAllocationViolation(currentSequence, maxAllocatedBytes), chargedCpuNs);
+            recordViolation(createAllocationViolation(currentSequence, maxAllocatedBytes, limits), chargedCpuNs);
         } else if (chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)) {
             String message = "the execution used more than " + maxCpuMs + " ms of CPU time";
-            recordViolation(new Violation(currentSequence, message, true, UNCONDITIONAL), chargedCpuNs);
+            recordViolation(new Violation(currentSequence, message, true, UNCONDITIONAL, limits), chargedCpuNs);
         }
         return true;
     }
@@ -236,9 +281,9 @@ final class ThreadBudget {
         }
     }
 
-    private Violation createAllocationViolation(long executionSequence, long maxAllocatedBytes) {
+    private static Violation createAllocationViolation(long executionSequence, long maxAllocatedBytes, Limits limits) {
         String message = "the execution allocated more than " + (limits.allocatedBytes() >> 20) + " MiB";
-        return new Violation(executionSequence, message, false, maxAllocatedBytes);
+        return new Violation(executionSequence, message, false, maxAllocatedBytes, limits);
     }
 
     private static boolean isRunning(long executionSequence) {

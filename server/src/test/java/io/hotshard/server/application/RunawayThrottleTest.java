@@ -33,10 +33,39 @@ final class RunawayThrottleTest {
         }
     }
 
-    /** Returns false if the execution is refused. */
+    @Test
+    void refusesOnlyThePartitionsThatTimeOut() {
+        budget.setLimits(new ThreadBudget.Limits(0, 0, Long.MAX_VALUE));
+        int executionCount = 0;
+        for (int step = 0; step < 1000; step++) {
+            executionCount += tryExecute("runaway", 1 + step % 8, true) ? 1 : 0;
+            assertTrue(tryExecute("runaway", 100, false), "step=" + step);
+            nowNs += EXECUTION_NS;
+        }
+
+        assertEquals(500, executionCount, 2 * RunawayThrottle.BURST_COUNT + 1);
+    }
+
+    @Test
+    void limitsTimeoutsInEverNewPartitions() {
+        budget.setLimits(new ThreadBudget.Limits(0, 0, Long.MAX_VALUE));
+        int executionCount = 0;
+        for (int step = 0; step < 1000; step++) {
+            executionCount += tryExecute("runaway", step, true) ? 1 : 0;
+            nowNs += EXECUTION_NS;
+        }
+
+        assertEquals(500 + 2 * RunawayThrottle.BURST_COUNT, executionCount, 1);
+    }
+
     private boolean tryExecute(String functionName, boolean timesOut) {
+        return tryExecute(functionName, 1, timesOut);
+    }
+
+    /** Returns false if the execution is refused. */
+    private boolean tryExecute(String functionName, long partitionHash, boolean timesOut) {
         try {
-            budget.beginExecution(1, functionName, Phase.BODY);
+            budget.beginExecution(1, functionName, Phase.BODY, partitionHash);
             if (timesOut) {
                 budget.inspectExecution(false, null);
                 budget.inspectExecution(false, null);

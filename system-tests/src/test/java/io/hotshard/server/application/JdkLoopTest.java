@@ -28,6 +28,9 @@ final class JdkLoopTest {
             .replaceCode("public enum Color", """
                     static final String TEXT = "a".repeat(80);
                     static final String REGEX = "(.*a){20}b";
+                    static final BigDecimal HUGE = new BigDecimal("1e99999999");
+                    static final BigDecimal TINY = new BigDecimal("1e-99999999");
+                    static BigInteger createOnes(int count) { return BigInteger.ONE.shiftLeft(count).subtract(BigInteger.ONE); }
                     static long negate(long value) { return -value; }
                     static class Constant { public long getAsLong() { return 1; } }
                     static class InheritingSupplier extends Constant implements LongSupplier {}
@@ -83,6 +86,75 @@ final class JdkLoopTest {
     void interruptsLoop(String statements) throws IOException {
         Catalog catalog = JAR.addFunction("run", statements).loadCatalog(directory);
         assertThrows(ResourceLimitError.class, () -> executeBody(catalog, catalog.findFunction("run")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HUGE.add(BigDecimal.ONE);",
+                "BigDecimal.ONE.subtract(TINY);",
+                "BigDecimal.ONE.add(HUGE, MathContext.UNLIMITED);",
+                "Stream.of(HUGE).reduce(BigDecimal.ZERO, BigDecimal::add);",
+                "HUGE.setScale(2);",
+                "TINY.setScale(2, RoundingMode.HALF_UP);",
+                "HUGE.toBigInteger();",
+                "HUGE.movePointRight(2);",
+                "HUGE.movePointLeft(2);",
+                "HUGE.toPlainString();",
+                "String.format(\"%.2f\", HUGE);",
+                "HUGE.divide(BigDecimal.TEN, 2, RoundingMode.UP);",
+                "BigDecimal.ONE.divide(HUGE, RoundingMode.UP);",
+                "BigDecimal.ONE.divide(BigDecimal.valueOf(3), new MathContext(99_999_999));",
+                "HUGE.remainder(BigDecimal.TWO);",
+                "BigDecimal.TWO.sqrt(new MathContext(99_999_999));",
+                "BigDecimal.valueOf(7).pow(99_999_999, MathContext.UNLIMITED);",
+                "new BigDecimal(\"7\".repeat(3_000_000));",
+                "new BigDecimal(\"7\".repeat(3_000_000).toCharArray(), 0, 3_000_000, MathContext.DECIMAL64);",
+                "Optional.of(\"7\".repeat(3_000_000)).map(BigInteger::new);",
+                "BigInteger.ONE.shiftLeft(30_000).nextProbablePrime();",
+                "BigInteger.probablePrime(30_000, new Random(1));",
+                "createOnes(200_003).isProbablePrime(10);",
+                "BigInteger.TEN.modPow(createOnes(200_000), createOnes(200_003));",
+                "createOnes(99_999_999).multiply(createOnes(99_999_998));",
+                "createOnes(99_999_999).mod(createOnes(49_999_999));",
+                "createOnes(99_999_999).sqrt();",
+                "createOnes(9_999_999).gcd(createOnes(9_999_998));",
+                "createOnes(99_999_999).toString();",
+                "(\"n=\" + createOnes(99_999_999)).length();",
+                "BigInteger.ONE.shiftLeft(2_000_000_000);",
+                "Stream.of(1).toList().containsAll(Collections.nCopies(Integer.MAX_VALUE, 1));",
+                "new ArrayList<>(Collections.nCopies(999_999, 1)).removeAll(new ArrayList<>(Collections.nCopies(99_999, 2)));"
+            })
+    void endsLongCall(String statements) throws IOException {
+        interruptsLoop(statements);
+    }
+
+    @Test
+    void preservesResultsOfCheapArithmeticAndComparisons() throws IOException {
+        Catalog catalog = JAR.addFunction("run", """
+                        long factor = 3;
+                        BigDecimal price = new BigDecimal(id > 0 ? "19.99" : "0").multiply(BigDecimal.valueOf(factor));
+                        checkEqual("60.97 3", price.add(BigDecimal.ONE) + " " + factor);
+                        checkEqual("8.57", price.divide(new BigDecimal(7), 2, RoundingMode.HALF_UP).toPlainString());
+                        checkEqual("59.97", String.format(Locale.ROOT, "%.2f", price));
+                        checkEqual("1E+99999999 null", String.format("%s %s", HUGE, null));
+                        checkEqual(0, HUGE.add(BigDecimal.ONE, MathContext.DECIMAL64).compareTo(HUGE));
+                        checkEqual(BigDecimal.ONE, HUGE.multiply(TINY));
+                        checkEqual(BigDecimal.ONE, new BigDecimal("0e99999999").add(BigDecimal.ONE));
+                        checkEqual(0, BigDecimal.ONE.remainder(HUGE).compareTo(BigDecimal.ONE));
+                        checkEqual(BigInteger.valueOf(257), new BigInteger("ff", 16).nextProbablePrime());
+                        checkEqual(BigInteger.ONE, BigInteger.ONE.modPow(createOnes(1024), createOnes(1024)));
+                        List<Integer> numbers = new ArrayList<>(IntStream.range(0, 600).boxed().toList());
+                        Set<Integer> remainder = new HashSet<>(IntStream.range(0, 602).boxed().toList());
+                        checkEqual(true, remainder.containsAll(numbers) && remainder.removeAll(numbers));
+                        checkEqual(Set.of(600, 601), remainder);
+                        checkEqual(true, !numbers.retainAll(numbers) && numbers.removeAll(numbers) && numbers.isEmpty());
+                        """).loadCatalog(directory);
+
+        assertEquals(
+                Result.ok(),
+                ExecutionGuard.runInitialization(
+                        getClass().getClassLoader(), () -> executeBody(catalog, catalog.findFunction("run"))));
     }
 
     @Test

@@ -26,8 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 final class LoadedApplicationTest {
     @TempDir
@@ -68,9 +66,6 @@ final class LoadedApplicationTest {
 
     /** The initializer exceeds the allocation limit of a call, but not that of an application's initialization. */
     @Test
-    @ExpectedToFail(
-            value = "only reachable classes are initialized with the application",
-            withExceptions = AssertionFailedError.class)
     void initializesReflectivelyLoadedClassOutsideTheLimitsOfACall() throws IOException {
         Catalog catalog = CounterJar.BASE
                 .replaceCode(

@@ -32,7 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 final class UninterruptibleFunctionTest {
     record Selection(long id) {}
 
-    static final String BLOCKING_CALL = "java.math.BigInteger.ONE.shiftLeft(30_000).nextProbablePrime();";
+    /** It stands for any JDK call without a guard: IntegerChecks precedes no call whose receiver has a subclass as its type. */
+    static final String BLOCKING_CALL =
+            "new java.math.BigInteger(\"1\" + \"0\".repeat(7_500), 16) {}.nextProbablePrime();";
+
     private static final long BLOCKING_BODY_ID = -1;
     /** No sample of HomeComparison has this value, so the deploy leaves no busy thread in the test's process. */
     private static final long BLOCKING_CONSTRUCTOR_ID = 123_456_789;
