@@ -67,14 +67,16 @@ final class OversizedEncodingTest {
         }
         long initialBytes = THREADS.getCurrentThreadAllocatedBytes();
 
-        HotshardException error = assertThrows(HotshardException.class, () -> executeAction(action));
+        HotshardException error = executeAction(action).error();
 
         long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - initialBytes;
         assertTrue(allocatedBytes < MAX_ALLOCATED_BYTES, "allocatedBytes=" + allocatedBytes);
         assertEquals(
                 action == Action.THROW_EXCEPTION ? ErrorCode.FUNCTION_FAILED : ErrorCode.TOO_LARGE,
                 error.getErrorCode());
-        assertEquals(Result.ok(SMALL_DOCUMENT), executeAction(Action.UPDATE_SMALL_ROW));
+        assertEquals(
+                Result.ok(SMALL_DOCUMENT),
+                executeAction(Action.UPDATE_SMALL_ROW).requireResult());
     }
 
     @Test
@@ -84,7 +86,7 @@ final class OversizedEncodingTest {
         assertEquals(List.of(SMALL_DOCUMENT), cluster.getRequests().exportTable(DOCUMENTS));
     }
 
-    private Result<Document> executeAction(Action action) {
+    private CallOutcome<Document> executeAction(Action action) {
         return cluster.getRequests().executeRequest(RUN, new Request(1, action, List.of()));
     }
 
