@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.cluster.node.MemoryBudget;
+import io.hotshard.server.admin.AdminPaths;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -55,10 +56,17 @@ final class BodyLimiter extends ChannelDuplexHandler {
             partCount = 0;
             unansweredRequestCount++;
         }
-        if (message instanceof HttpContent content && bodyBytes <= MAX_SMALL_BODY_BYTES) {
+        if (message instanceof HttpContent content) {
+            long previousBytes = bodyBytes;
             bodyBytes += content.content().readableBytes();
-            if (bodyBytes > MAX_SMALL_BODY_BYTES || ++partCount == MAX_ANONYMOUS_PART_COUNT + 1) {
+            if (previousBytes <= MAX_SMALL_BODY_BYTES
+                    && (bodyBytes > MAX_SMALL_BODY_BYTES || ++partCount == MAX_ANONYMOUS_PART_COUNT + 1)) {
                 admitBody(content);
+            }
+            if (previousBytes <= HttpPipeline.MAX_BODY_BYTES
+                    && bodyBytes > HttpPipeline.MAX_BODY_BYTES
+                    && uri.startsWith(AdminPaths.BACKUP)) {
+                admitRestoreBody(content);
             }
         }
         context.fireChannelRead(message);
@@ -102,6 +110,15 @@ final class BodyLimiter extends ChannelDuplexHandler {
                 acquirePermit(router.getLargeBodyPermits(), MAX_LARGE_BODY_COUNT);
                 holdsPermit = true;
             }
+        } catch (HotshardException refusal) {
+            content.setDecoderResult(DecoderResult.failure(refusal));
+        }
+    }
+
+    /** A permit covers MAX_BODY_BYTES, and only a restore sends more. */
+    private void admitRestoreBody(HttpContent content) {
+        try {
+            router.requireAdminToken(authorization, "a restore");
         } catch (HotshardException refusal) {
             content.setDecoderResult(DecoderResult.failure(refusal));
         }

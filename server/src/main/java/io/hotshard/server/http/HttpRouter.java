@@ -275,6 +275,14 @@ public final class HttpRouter {
         tokens.authenticateSecret(parseSecret(authorization));
     }
 
+    /** Like {@link #requireAnyToken}, for the admin scope. action completes the message of the error. */
+    void requireAdminToken(@Nullable String authorization, String action) {
+        Token token = tokens.authenticateSecret(parseSecret(authorization));
+        if (!Access.ADMIN.admitsScope(token.scope())) {
+            throw token.createDenial(action);
+        }
+    }
+
     private static String parseSecret(@Nullable String authorization) {
         if (authorization == null || !hasBearerPrefix(authorization)) {
             throw new HotshardException(

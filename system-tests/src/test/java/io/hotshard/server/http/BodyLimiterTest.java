@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.http.HttpPeer.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -51,6 +52,20 @@ class BodyLimiterTest {
         Response response = peer.readResponse();
         assertEquals(401, response.status());
         assertEquals("close", response.headers().get("Connection"));
+    }
+
+    @Test
+    void holdsBodyOfRestoreOnlyForAdminToken() {
+        assertEquals(403, startRestoreRequest(HttpPeer.TOKEN).readResponse().status());
+        assertNull(startRestoreRequest(HttpPeer.ADMIN_TOKEN).readResponse());
+    }
+
+    private HttpPeer startRestoreRequest(String secret) {
+        HttpPeer peer = new HttpPeer(router);
+        largeSenders.add(peer);
+        peer.sendText("POST " + AdminPaths.BACKUP + "0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + secret
+                + "\r\nContent-Length: 5000000\r\n\r\n" + "x".repeat(HttpPipeline.MAX_BODY_BYTES + 1));
+        return peer;
     }
 
     @Test
