@@ -87,7 +87,12 @@ final class OversizedEncodingTest {
     }
 
     private CallOutcome<Document> executeAction(Action action) {
-        return cluster.getRequests().executeRequest(RUN, new Request(1, action, List.of()));
+        return cluster.getRequests()
+                .submitCall(
+                        RUN,
+                        new Request(1, action, List.of()),
+                        cluster.getRequests().createRequestId(RUN))
+                .get();
     }
 
     private static Result<Document> runAction(TransactionContext context, Request request) {

@@ -17,8 +17,10 @@ import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -34,6 +36,9 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getPackageName());
 
+    private static final int MAJOR_VERSION_OFFSET = 6;
+
+    private final StaticFields staticFields = new StaticFields();
     private final Map<String, byte[]> entriesByName;
     private final Attributes manifest;
     private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
@@ -55,6 +60,10 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         }
         this.callGraph = new CallGraph(reachableClassFilesByName.values());
         this.callbacks = new Callbacks(reachableClassFilesByName.values());
+    }
+
+    StaticFields getStaticFields() {
+        return staticFields;
     }
 
     Set<String> getReachableClassNames() {
@@ -91,7 +100,13 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         if (classFile == null) {
             return super.loadClass(name, resolve);
         }
-        byte[] instrumented = instrumentClass(classFile);
+        byte[] instrumented;
+        try {
+            instrumented = instrumentClass(classFile, true);
+        } catch (MethodTooLargeException | ClassTooLargeException _) {
+            // A jar that is deployed must keep loading.
+            instrumented = instrumentClass(classFile, false);
+        }
         definePackageOf(name);
         return defineClass(name, instrumented, 0, instrumented.length);
     }
@@ -111,10 +126,11 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         }
     }
 
+    /** The inferred homes must not depend on the checks, so it omits them. */
     @Override
     public byte @Nullable [] findRewrittenClassFile(String className) {
         byte[] classFile = findClassFile(className);
-        return classFile == null ? null : instrumentClass(classFile);
+        return classFile == null ? null : instrumentClass(classFile, false);
     }
 
     private byte @Nullable [] findClassFile(String className) {
@@ -123,11 +139,21 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 : entriesByName.get(className.replace('.', '/') + ".class");
     }
 
-    private byte[] instrumentClass(byte[] classFile) {
+    /** It excludes the constants of enums, which hot code reads often. */
+    private boolean canHoldStaticData(String internalName, String descriptor) {
+        byte[] classFile = findClassFile(internalName.replace('/', '.'));
+        return classFile != null
+                && !(descriptor.equals("L" + internalName + ";")
+                        && (new ClassReader(classFile).getAccess() & Opcodes.ACC_ENUM) != 0);
+    }
+
+    /** addsChecks selects the checks of operands and static fields, and the limits of class initializers. */
+    private byte[] instrumentClass(byte[] classFile, boolean addsChecks) {
         ClassReader reader = new ClassReader(classFile);
         ClassWriter writer = new ClassWriter(0);
         // It lacks the methods of MethodReferenceRewriter, whose only local variables are their parameters.
         Map<String, Integer> maxLocalsByMethod = OperandCheckInserter.readMaxLocals(reader);
+        boolean hasClassConstants = reader.readUnsignedShort(MAJOR_VERSION_OFFSET) >= Opcodes.V1_5;
         ClassVisitor instrumenter = new ClassVisitor(Opcodes.ASM9, writer) {
             @Override
             public MethodVisitor visitMethod(
@@ -138,13 +164,21 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
                 MethodVisitor output =
                         new SelectorRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
+                boolean isClassInitializer = name.equals("<clinit>");
+                output = new GuardInserter(
+                        countsEntries,
+                        addsChecks && isClassInitializer,
+                        new ServiceLoaderRewriter(reader.getClassName(), output));
+                if (!addsChecks) {
+                    return output;
+                }
+                if (hasClassConstants && !isClassInitializer) {
+                    output = new StaticFieldCheckInserter(ApplicationClassLoader.this::canHoldStaticData, output);
+                }
                 return new OperandCheckInserter(
                         maxLocalsByMethod.getOrDefault(
                                 name + descriptor, Type.getArgumentsAndReturnSizes(descriptor) >> 2),
-                        new GuardInserter(
-                                countsEntries,
-                                name.equals("<clinit>"),
-                                new ServiceLoaderRewriter(reader.getClassName(), output)));
+                        output);
             }
         };
         reader.accept(new MethodReferenceRewriter(reader, instrumenter), 0);

@@ -22,9 +22,6 @@ final class GuardInserter extends MethodVisitor {
             Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
                     + "|lang/String\\.repeat|nio/ByteBuffer\\.allocate)\\([^)]*I\\).*");
 
-    private static final Pattern COLLECTION_COMPARISON =
-            Pattern.compile("java/util/[\\w/]+\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z");
-
     private static final Pattern RANGE = Pattern.compile("java/util/stream/(Int|Long)Stream\\.range(Closed)?\\(.*");
     /** Methods that return a stream of any length. Any class can inherit those of RandomGenerator. */
     private static final Pattern STREAM_GENERATOR = Pattern.compile(
@@ -121,14 +118,6 @@ final class GuardInserter extends MethodVisitor {
         if (SIZED_ALLOCATION.matcher(method).matches()) {
             chargeArray(getAllocatedElementBytes(owner, descriptor));
         }
-        if (COLLECTION_COMPARISON.matcher(method).matches()) {
-            super.visitMethodInsn(
-                    Opcodes.INVOKESTATIC,
-                    Type.getInternalName(GuardedCollections.class),
-                    "guardOperand",
-                    "(Ljava/util/Collection;)Ljava/util/Collection;",
-                    false);
-        }
         if (RANGE.matcher(method).matches()) {
             super.visitInsn(name.equals("rangeClosed") ? Opcodes.ICONST_1 : Opcodes.ICONST_0);
             emitStreamsCall("createRange", descriptor.replace(")", "Z)"));
@@ -161,7 +150,7 @@ final class GuardInserter extends MethodVisitor {
     }
 
     /** typeCode is the first character of the element type's descriptor. */
-    private static int getElementBytes(char typeCode) {
+    static int getElementBytes(char typeCode) {
         return switch (typeCode) {
             case 'Z', 'B' -> Byte.BYTES;
             case 'C', 'S' -> Short.BYTES;

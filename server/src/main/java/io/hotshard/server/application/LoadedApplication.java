@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +64,16 @@ public record LoadedApplication(Application application, Catalog catalog) {
         return ExecutionGuard.runInitialization(loader, () -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
+                List<Class<?>> classes = new ArrayList<>();
                 for (String name : loader.getReachableClassNames()) {
-                    initializeClass(name, loader, name.equals(className));
+                    initializeClass(name, loader, name.equals(className)).ifPresent(classes::add);
                 }
                 Application application = loader.loadClass(className)
                         .asSubclass(Application.class)
                         .getConstructor()
                         .newInstance();
+                loader.getStaticFields().addClasses(classes);
+                StaticDataLimit.watchFields(loader.getStaticFields());
                 return new LoadedApplication(
                         application,
                         new Catalog(application, version, new ExecutionGuard(version, entriesByName, loader)));
@@ -83,14 +88,15 @@ public record LoadedApplication(Application application, Catalog catalog) {
     }
 
     /** A class that needs a missing one fails when a call uses it, as on any JVM. {@link #checkLibraries} reports it. */
-    private static void initializeClass(String name, ClassLoader loader, boolean isRequired)
+    private static Optional<Class<?>> initializeClass(String name, ClassLoader loader, boolean isRequired)
             throws ClassNotFoundException {
         try {
-            Class.forName(name, true, loader);
+            return Optional.of(Class.forName(name, true, loader));
         } catch (NoClassDefFoundError e) {
             if (isRequired) {
                 throw e;
             }
+            return Optional.empty();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -14,12 +15,15 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Inserts the calls of the checks that have {@link Precedes}. The operands pass through new local variables, which no branch
+ * Inserts the calls of the checks that have {@link Precedes}, and of {@link GuardedCollections}. The operands pass through new local variables, which no branch
  * crosses, so the stack map stays valid.
  */
 final class OperandCheckInserter extends MethodVisitor {
     private static final Set<String> OWNER_NAMES =
             Set.of("java/math/BigInteger", "java/math/BigDecimal", "java/lang/String", "java/lang/StringBuilder");
+
+    private static final Pattern COLLECTION_COMPARISON =
+            Pattern.compile("java/util/[\\w/]+\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z");
 
     private record Signature(String methodName, List<Type> operandTypes) {}
 
@@ -76,6 +80,14 @@ final class OperandCheckInserter extends MethodVisitor {
             if (check != null) {
                 emitCheck(check, operandTypes);
             }
+        }
+        if (COLLECTION_COMPARISON.matcher(owner + "." + name + descriptor).matches()) {
+            super.visitMethodInsn(
+                    Opcodes.INVOKESTATIC,
+                    Type.getInternalName(GuardedCollections.class),
+                    "guardOperand",
+                    "(Ljava/util/Collection;)Ljava/util/Collection;",
+                    false);
         }
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     }
