@@ -13,6 +13,9 @@ public final class GuardedPatterns {
     /** A pattern of this length has no nested repetition, and String.split needs no matcher for most of them. */
     private static final int MAX_LINEAR_PATTERN_LENGTH = 2;
 
+    private static final String METACHARACTERS = "|()[.*+?{^$";
+    private static final double COMPILATION_NS_PER_CHARACTER_PAIR = 0.15;
+
     private GuardedPatterns() {}
 
     private static final class GuardedInput implements CharSequence {
@@ -49,6 +52,37 @@ public final class GuardedPatterns {
         }
     }
 
+    public static Pattern compile(String regex) {
+        return compile(regex, 0);
+    }
+
+    /** The JDK's Boyer-Moore table takes quadratic time for a literal that repeats itself. */
+    public static Pattern compile(String regex, int flags) {
+        double literalLength = (flags & Pattern.LITERAL) != 0 ? regex.length() : measureLongestLiteral(regex);
+        ExecutionGuard.checkEstimate(COMPILATION_NS_PER_CHARACTER_PAIR * literalLength * literalLength);
+        return Pattern.compile(regex, flags);
+    }
+
+    private static int measureLongestLiteral(String regex) {
+        int maxLength = 0;
+        int length = 0;
+        boolean isQuoted = false;
+        for (int index = 0; index < regex.length(); index++) {
+            char character = regex.charAt(index);
+            if (regex.startsWith(isQuoted ? "\\E" : "\\Q", index)) {
+                isQuoted = !isQuoted;
+                index++;
+            } else if (!isQuoted && character == '\\') {
+                length++;
+                index++;
+            } else {
+                length = isQuoted || METACHARACTERS.indexOf(character) < 0 ? length + 1 : 0;
+            }
+            maxLength = Math.max(maxLength, length);
+        }
+        return maxLength;
+    }
+
     public static Matcher matcher(Pattern pattern, CharSequence input) {
         return pattern.matcher(new GuardedInput(input));
     }
@@ -58,19 +92,19 @@ public final class GuardedPatterns {
     }
 
     public static boolean matches(String regex, CharSequence input) {
-        return matcher(Pattern.compile(regex), input).matches();
+        return matcher(compile(regex), input).matches();
     }
 
     public static boolean matches(String input, String regex) {
-        return matcher(Pattern.compile(regex), input).matches();
+        return matcher(compile(regex), input).matches();
     }
 
     public static String replaceAll(String input, String regex, String replacement) {
-        return matcher(Pattern.compile(regex), input).replaceAll(replacement);
+        return matcher(compile(regex), input).replaceAll(replacement);
     }
 
     public static String replaceFirst(String input, String regex, String replacement) {
-        return matcher(Pattern.compile(regex), input).replaceFirst(replacement);
+        return matcher(compile(regex), input).replaceFirst(replacement);
     }
 
     public static Predicate<String> asPredicate(Pattern pattern) {
@@ -88,7 +122,7 @@ public final class GuardedPatterns {
     public static String[] split(String input, String regex, int limit) {
         return regex.length() <= MAX_LINEAR_PATTERN_LENGTH
                 ? input.split(regex, limit)
-                : split(Pattern.compile(regex), input, limit);
+                : split(compile(regex), input, limit);
     }
 
     public static String[] split(Pattern pattern, CharSequence input) {
@@ -100,7 +134,7 @@ public final class GuardedPatterns {
     }
 
     public static String[] splitWithDelimiters(String input, String regex, int limit) {
-        return splitWithDelimiters(Pattern.compile(regex), input, limit);
+        return splitWithDelimiters(compile(regex), input, limit);
     }
 
     public static String[] splitWithDelimiters(Pattern pattern, CharSequence input, int limit) {

@@ -61,10 +61,10 @@ public record LoadedApplication(Application application, Catalog catalog) {
     private static LoadedApplication loadEntries(Map<String, byte[]> entriesByName, long version) {
         String className = findApplicationClassName(entriesByName);
         ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
-        return ExecutionGuard.runInitialization(loader, () -> {
+        List<Class<?>> classes = new ArrayList<>();
+        LoadedApplication loaded = ExecutionGuard.runInitialization(loader, () -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
-                List<Class<?>> classes = new ArrayList<>();
                 for (String name : loader.getReachableClassNames()) {
                     initializeClass(name, loader, name.equals(className)).ifPresent(classes::add);
                 }
@@ -72,8 +72,6 @@ public record LoadedApplication(Application application, Catalog catalog) {
                         .asSubclass(Application.class)
                         .getConstructor()
                         .newInstance();
-                loader.getStaticFields().addClasses(classes);
-                StaticDataLimit.watchFields(loader.getStaticFields());
                 return new LoadedApplication(
                         application,
                         new Catalog(application, version, new ExecutionGuard(version, entriesByName, loader)));
@@ -85,6 +83,9 @@ public record LoadedApplication(Application application, Catalog catalog) {
                 throw failure;
             }
         });
+        loader.getStaticFields().addClasses(classes);
+        StaticDataLimit.watchFields(loader.getStaticFields());
+        return loaded;
     }
 
     /** A class that needs a missing one fails when a call uses it, as on any JVM. {@link #checkLibraries} reports it. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ObjectSizeEstimator {
     private static final int REFERENCE_BYTES = 4;
     private static final int NODE_BYTES = 32;
 
+    private final Map<Class<?>, List<Field>> instanceFieldsByClass = new HashMap<>();
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
     long estimateRetainedBytes(@Nullable Object root) {
@@ -69,7 +71,7 @@ final class ObjectSizeEstimator {
         for (;
                 !type.isArray() && type.getClassLoader() instanceof ApplicationClassLoader;
                 type = type.getSuperclass()) {
-            for (Field field : listFields(type, false)) {
+            for (Field field : instanceFieldsByClass.computeIfAbsent(type, key -> listFields(key, false))) {
                 byteCount += REFERENCE_BYTES
                         + (field.getType().isPrimitive() ? 0 : estimateBytes(readField(field, value), depth + 1));
             }
@@ -78,8 +80,9 @@ final class ObjectSizeEstimator {
         boolean hasJdkContent = type.isArray() || (type != Object.class && !Modifier.isAbstract(type.getModifiers()));
         try {
             return byteCount + (hasJdkContent ? estimateContentBytes(value, depth + 1) : 0);
-        } catch (RuntimeException _) {
-            // A concurrent change has failed an iteration at its start.
+        } catch (Throwable _) {
+            // A concurrent change has failed an iteration at its start, or a method of the application's subclass has
+            // thrown.
             return byteCount;
         }
     }

@@ -122,6 +122,10 @@ final class JdkLoopTest {
                 "createOnes(99_999_999).toString();",
                 "(\"n=\" + createOnes(99_999_999)).length();",
                 "BigInteger.ONE.shiftLeft(2_000_000_000);",
+                "Pattern.compile(\"a\".repeat(999_999));",
+                "TEXT.split(Pattern.quote(\"|\".repeat(999_999)));",
+                "\"a\".repeat(9_999_999).contains(\"a\".repeat(999_999) + 'b');",
+                "\"a\".repeat(9_999_999).replace(\"a\".repeat(999_999) + 'b', TEXT);",
                 "Stream.of(1).toList().containsAll(Collections.nCopies(Integer.MAX_VALUE, 1));",
                 "new ArrayList<>(Collections.nCopies(999_999, 1)).removeAll(new ArrayList<>(Collections.nCopies(99_999, 2)));"
             })
@@ -144,6 +148,10 @@ final class JdkLoopTest {
                         checkEqual(0, BigDecimal.ONE.remainder(HUGE).compareTo(BigDecimal.ONE));
                         checkEqual(BigInteger.valueOf(257), new BigInteger("ff", 16).nextProbablePrime());
                         checkEqual(BigInteger.ONE, BigInteger.ONE.modPow(createOnes(1024), createOnes(1024)));
+                        String target = "b".repeat(2_000);
+                        checkEqual(500_000, ("a".repeat(500_000) + target).indexOf(target));
+                        checkEqual(500_000, (target + "a".repeat(500_000) + target).replace(target, "").length());
+                        checkEqual(true, "b".matches("a|".repeat(20_000) + "b"));
                         List<Integer> numbers = new ArrayList<>(IntStream.range(0, 600).boxed().toList());
                         Set<Integer> remainder = new HashSet<>(IntStream.range(0, 602).boxed().toList());
                         checkEqual(true, remainder.containsAll(numbers) && remainder.removeAll(numbers));
