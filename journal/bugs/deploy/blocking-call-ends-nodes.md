@@ -19,7 +19,7 @@ already did. `RunawayThrottle` therefore allows each function five timeouts a se
 **Cost.** A wrapper for each match, not measured. Above that rate of timeouts, the function's valid calls also get `OVERLOADED`: the
 guard knows neither the caller nor the partition.
 
-**Not fixed.** Any other long JDK call, such as `nextProbablePrime`, `BigDecimal` arithmetic on `1e999999999` or a `Scanner`, still
+**Not fixed.** [Arithmetic has its own checks](huge-numbers-end-nodes.md). Any other long JDK call, such as a `Scanner`'s, still
 blocks every node on which it starts. The quarantine is stored before the nodes exit, so the shard serves once they have restarted.
 These general options were reasoned about and not built:
 
