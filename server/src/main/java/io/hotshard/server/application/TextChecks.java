@@ -78,7 +78,7 @@ public final class TextChecks {
      * of the first match, or -1 if there is none or the search cannot be long.
      */
     private static int searchInSteps(String text, String target, int fromIndex) {
-        long lastIndex = text.length() - target.length();
+        long lastIndex = (long) text.length() - target.length();
         if ((lastIndex - fromIndex) * target.length() <= MAX_UNCHECKED_COMPARISON_COUNT) {
             return -1;
         }
