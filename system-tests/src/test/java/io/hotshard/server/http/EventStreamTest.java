@@ -96,7 +96,8 @@ class EventStreamTest extends ChannelOutboundHandlerAdapter implements Watch {
         isPeerReading = false;
         listener.handleResult(completedFuture(formatResult(0)));
         listener.handleResult(completedFuture(formatLargeResult()));
-        endsWatchWhenPeerCloses();
+        var _ = peer.channel.close();
+        peer.channel.runPendingTasks();
 
         assertEquals(0, heap.getUsedBytes(HeapPool.HTTP_REQUESTS));
     }
