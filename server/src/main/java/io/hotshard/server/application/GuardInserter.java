@@ -28,19 +28,32 @@ final class GuardInserter extends MethodVisitor {
             ".*\\.(iterate|generate|ints|longs|doubles|datesUntil)\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;");
 
     private final boolean countsEntries;
+    private final boolean isClassInitializer;
     private final Set<Label> visitedLabels = new HashSet<>();
 
-    GuardInserter(boolean countsEntries, MethodVisitor output) {
+    GuardInserter(boolean countsEntries, boolean isClassInitializer, MethodVisitor output) {
         super(Opcodes.ASM9, output);
+        this.isClassInitializer = isClassInitializer;
         this.countsEntries = countsEntries;
     }
 
     @Override
     public void visitCode() {
         super.visitCode();
+        if (isClassInitializer) {
+            emitGuardCall("beginClassInitializer", "()V");
+        }
         if (countsEntries) {
             emitGuardCall("countStep", "()V");
         }
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+        if (isClassInitializer && opcode == Opcodes.RETURN) {
+            emitGuardCall("endClassInitializer", "()V");
+        }
+        super.visitInsn(opcode);
     }
 
     @Override
@@ -137,7 +150,7 @@ final class GuardInserter extends MethodVisitor {
     }
 
     /** typeCode is the first character of the element type's descriptor. */
-    private static int getElementBytes(char typeCode) {
+    static int getElementBytes(char typeCode) {
         return switch (typeCode) {
             case 'Z', 'B' -> Byte.BYTES;
             case 'C', 'S' -> Short.BYTES;
