@@ -4,11 +4,12 @@ import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.OptionalReads;
 import io.hotshard.storage.disk.ReadRetrier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Visits, in bounded steps, the results that a store held for a range of partitions. Shard thread only. */
 public final class ResultScan {
-    private static final int BLOCKS_PER_READ = 64;
+    static final int BLOCKS_PER_READ = 64;
     private static final int MAX_BYTES_PER_STEP = 64 * 1024;
 
     @FunctionalInterface
@@ -16,6 +17,8 @@ public final class ResultScan {
         void visitResult(
                 long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);
     }
+
+    private record BlockRange(ResultFile file, int firstIndex, int endIndex) {}
 
     private final Disk disk;
     private final ReadRetrier retrier;
@@ -51,11 +54,8 @@ public final class ResultScan {
                 }
             });
         }
-        if (!reading
-                && blocks.size() < BLOCKS_PER_READ
-                && !files.isEmpty()
-                && files.getFirst().isWritten()) {
-            readNextBlocks(files.getFirst());
+        if (!reading && blocks.size() < BLOCKS_PER_READ) {
+            readNextBlocks();
         }
     }
 
@@ -65,35 +65,55 @@ public final class ResultScan {
         files.clear();
     }
 
-    private void readNextBlocks(ResultFile file) {
-        int firstIndex = nextBlockIndex;
-        int endIndex =
-                Math.min(firstIndex + BLOCKS_PER_READ, file.getDescriptor().blockCount());
-        file.getFile().retain();
-        nextBlockIndex = endIndex;
-        if (endIndex == file.getDescriptor().blockCount()) {
-            files.removeFirst().getFile().release();
-            nextBlockIndex = 0;
+    /** Each read waits behind the lookups of request IDs, so one read covers several small files. */
+    private void readNextBlocks() {
+        List<BlockRange> ranges = new ArrayList<>();
+        int remainingCount = BLOCKS_PER_READ;
+        while (remainingCount > 0 && !files.isEmpty() && files.getFirst().isWritten()) {
+            ResultFile file = files.getFirst();
+            int blockCount = file.getDescriptor().blockCount();
+            int endIndex = Math.min(nextBlockIndex + remainingCount, blockCount);
+            file.getFile().retain();
+            ranges.add(new BlockRange(file, nextBlockIndex, endIndex));
+            remainingCount -= endIndex - nextBlockIndex;
+            nextBlockIndex = endIndex;
+            if (endIndex == blockCount) {
+                files.removeFirst().getFile().release();
+                nextBlockIndex = 0;
+            }
         }
-        reading = true;
-        submitRead(file, firstIndex, endIndex);
+        if (!ranges.isEmpty()) {
+            reading = true;
+            submitRead(ranges);
+        }
     }
 
-    /** Takes over a reference to file. */
-    private void submitRead(ResultFile file, int firstIndex, int endIndex) {
+    /** Takes over a reference to the file of each range. */
+    private void submitRead(List<BlockRange> ranges) {
         if (closed) {
-            file.getFile().release();
+            releaseFiles(ranges);
             return;
         }
         OptionalReads.submitRead(
                 disk,
                 Disk.Queue.READ,
-                fileSystem -> ResultBlock.readBlocks(fileSystem, file, firstIndex, endIndex),
+                fileSystem -> {
+                    List<ResultBlock> read = new ArrayList<>();
+                    for (BlockRange range : ranges) {
+                        read.addAll(
+                                ResultBlock.readBlocks(fileSystem, range.file(), range.firstIndex(), range.endIndex()));
+                    }
+                    return read;
+                },
                 read -> {
                     reading = false;
                     blocks.addAll(read);
-                    file.getFile().release();
+                    releaseFiles(ranges);
                 },
-                () -> retrier.scheduleRetry(() -> submitRead(file, firstIndex, endIndex)));
+                () -> retrier.scheduleRetry(() -> submitRead(ranges)));
+    }
+
+    private static void releaseFiles(List<BlockRange> ranges) {
+        ranges.forEach(range -> range.file().getFile().release());
     }
 }

@@ -9,6 +9,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
+import io.hotshard.storage.disk.ReadRetrier;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
@@ -56,6 +57,29 @@ final class EvictedResultsTest {
 
         assertResultsAtEachStep();
         assertEquals(FILES_PER_MERGE + 1, results.getFiles().size());
+    }
+
+    /** Each read can wait behind many lookups, which delays a move by that wait for each read. */
+    @Test
+    void scansSmallFilesWithFewReads() {
+        addFiles(FILES_PER_MERGE);
+        results.getFiles().forEach(file -> file.getFile().retain());
+        ResultScan scan = new ResultScan(disk, ReadRetrier.NONE, results.getFiles(), PARTITION_HASH, PARTITION_HASH);
+        List<RequestId> scannedIds = new ArrayList<>();
+
+        int readCount = 0;
+        while (!scan.isComplete()) {
+            scan.visitNextResults((_, high, low, _, _, _) -> scannedIds.add(new RequestId(high, low)));
+            readCount += disk.hasPendingSteps(Disk.Queue.READ) ? 1 : 0;
+            disk.runUntilIdle();
+        }
+
+        assertEquals(expectedResults.size(), scannedIds.size());
+        assertTrue(expectedResults.keySet().containsAll(scannedIds));
+        int blockCount = results.getFiles().stream()
+                .mapToInt(file -> file.getDescriptor().blockCount())
+                .sum();
+        assertEquals(Math.ceilDiv(blockCount, ResultScan.BLOCKS_PER_READ), readCount);
     }
 
     @Test
