@@ -24,6 +24,9 @@ final class LeadershipTransfer {
 
     private static final int MAX_BACKOFF_FACTOR = 128;
 
+    /** In election timeouts, how long a handover can wait for the commit of the last entry. */
+    private static final int MAX_HANDOVER_FACTOR = 50;
+
     private record Backoff(long durationNs, long endNs) {}
 
     private final Map<Integer, Backoff> backoffsByNodeId = new HashMap<>();
@@ -31,6 +34,8 @@ final class LeadershipTransfer {
     private final Replicators replicators;
 
     private @Nullable Replicator target;
+    private boolean isHandover;
+    private long startNs;
     private long abortDeadlineNs;
     private long resendDeadlineNs;
     private long watchedIndex;
@@ -43,6 +48,13 @@ final class LeadershipTransfer {
 
     boolean isInProgress() {
         return target != null;
+    }
+
+    /** Starts a transfer that a membership change cannot do without, and whose timeout therefore allows for slow disks. */
+    boolean startHandover(int nodeId) {
+        boolean isRunning = startTransfer(nodeId);
+        isHandover |= isRunning;
+        return isRunning;
     }
 
     /** Starts a transfer to nodeId, or to the best follower for Frames.NO_NODE. Returns whether one is running. */
@@ -68,7 +80,9 @@ final class LeadershipTransfer {
                 .filter(replicator -> replicator.getCompetingLoad() <= maxLoad)
                 .max(PREFERENCE)
                 .orElse(null);
-        abortDeadlineNs = context.getNowNs() + context.electionTimeoutNs;
+        isHandover = false;
+        startNs = context.getNowNs();
+        abortDeadlineNs = startNs + context.electionTimeoutNs;
         resendDeadlineNs = 0;
         return target != null;
     }
@@ -79,13 +93,20 @@ final class LeadershipTransfer {
         if (target == null) {
             return Long.MAX_VALUE;
         }
+        long lastIndex = context.log.getLastIndex();
+        if (isHandover && context.applier.getCommitIndex() < lastIndex) {
+            // No write could finish before this commit. The target's fsync can then take as long again.
+            long elapsedNs = context.getNowNs() - startNs;
+            abortDeadlineNs = startNs
+                    + Math.min(
+                            2 * elapsedNs + context.electionTimeoutNs, MAX_HANDOVER_FACTOR * context.electionTimeoutNs);
+        }
         if (context.getNowNs() >= abortDeadlineNs) {
             extendBackoff(target);
             target = null;
             return context.getNowNs();
         }
         // Waiting for the commit lets the state machine answer every batch that it has executed.
-        long lastIndex = context.log.getLastIndex();
         if (target.getDurableIndex() == lastIndex
                 && context.applier.getCommitIndex() == lastIndex
                 && context.getNowNs() >= resendDeadlineNs) {

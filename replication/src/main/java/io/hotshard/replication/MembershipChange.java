@@ -110,8 +110,8 @@ final class MembershipChange {
     private void handOver(int preferredNodeId) {
         long nowNs = context.getNowNs();
         if (nowNs >= nextHandoverNs
-                && (transfer.startTransfer(preferredNodeId)
-                        || (nowNs >= preferredOnlyUntilNs && transfer.startTransfer(Frames.NO_NODE)))) {
+                && (transfer.startHandover(preferredNodeId)
+                        || (nowNs >= preferredOnlyUntilNs && transfer.startHandover(Frames.NO_NODE)))) {
             nextHandoverNs = nowNs + HANDOVER_RETRY_FACTOR * context.electionTimeoutNs;
         }
     }

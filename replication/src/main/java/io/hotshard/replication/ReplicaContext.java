@@ -387,9 +387,19 @@ final class ReplicaContext {
         return hasLogGap() ? applier.getAppliedPosition() : RaftLog.getLastPosition(log);
     }
 
-    /** Returns the end of the checkpoint if this replica needs a leader's entries to reach it, and otherwise null. */
+    /**
+     * Returns the end of the checkpoint if this replica needs a leader's entries to reach it, and otherwise null. For a log
+     * without any checkpoint it returns the last commit, which would conflict with a shorter history.
+     */
     @Nullable
     LogPosition findMissingPosition() {
+        if (hasLogGap()
+                && !options.arbiter()
+                && applier.getCheckpointEndPosition().index() == 0) {
+            long index =
+                    Math.clamp(getCommitPoint().index(), log.getStartPosition().index(), log.getLastIndex());
+            return new LogPosition(log.getTerm(index), index);
+        }
         LogPosition endPosition = applier.getCheckpointEndPosition();
         boolean isMissing = hasLogGap()
                 ? endPosition.index() > applier.getAppliedPosition().index()

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaderNodeId -1 if unknown
  * @param verified whether the replica holds the committed entry that registers its process
  * @param directoryLost whether the replica started with an empty or damaged directory or has lost its files, and so does not vote
- * @param missingPosition the entry through which the checkpoint needs the log, if the log lacks it
+ * @param missingPosition the entry through which the checkpoint needs the log, if the log lacks it; the last commit of a
+ *     compacted log that has no checkpoint
  * @param followers the other members and the learners; empty unless the replica leads
  * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
  *     empty unless the replica is a candidate

@@ -45,7 +45,7 @@ public record Survivor(int nodeId, boolean verified, boolean rejoining, long las
     }
 
     /**
-     * Returns the nodes whose checkpoints need an entry that no running replica can supply. Their rows can never become
+     * Returns the nodes whose checkpoints or commits need an entry that no running replica can supply. Their rows can never become
      * consistent, so they can neither lead nor follow.
      */
     public static List<Integer> selectUnusableNodeIds(Map<Integer, ReplicaStatus> statusesByNodeId) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -119,6 +120,28 @@ final class LogWithoutCheckpointTest {
 
         cluster.waitUntilConverged();
         assertEquals(List.of(), cluster.findLeader().replica.getStatus().conflictingNodeIds());
+    }
+
+    @ParameterizedTest(name = "hasOnlyCopy={0}")
+    @ValueSource(booleans = {false, true})
+    void isUnusableInRecoveryOnlyIfNoOtherLogHasItsCommits(boolean hasOnlyCopy) {
+        compactLog();
+        if (hasOnlyCopy) {
+            cluster.isolateNode(laggingNode);
+        }
+        cluster.commitBatches(1);
+        cluster.runForMs(200);
+        cluster.nodes.forEach(TestNode::losePower);
+        cluster.healNetwork();
+        emptiedNode.restartFrom(TestNode.Backup.EMPTY);
+        laggingNode.startProcess();
+        restartWithoutCheckpoint(true);
+        cluster.runForMs(1_000);
+
+        assertEquals(
+                hasOnlyCopy ? List.of(returningNode.nodeId) : List.of(),
+                Survivor.selectUnusableNodeIds(cluster.nodes.stream()
+                        .collect(Collectors.toMap(node -> node.nodeId, node -> node.replica.getStatus()))));
     }
 
     /** Returns the position of a commit that only the stopped returningNode has. */

@@ -55,6 +55,21 @@ final class MembershipTest {
     }
 
     @Test
+    void removesLeaderUnderLoadWhileEveryFsyncExceedsElectionTimeout() {
+        cluster.nodes.forEach(node -> node.diskStepNs = 300_000_000);
+        assertTrue(leader.requestChange(1, List.of(1, 2, 3)));
+
+        for (int step = 0; step < 3_000 && follower.getMembership().committedVersion() < 1; step++) {
+            if (leader.isServing() && !leader.replica.isTransferringLeadership()) {
+                leader.appendBatch(1);
+            }
+            cluster.runForMs(10);
+        }
+
+        assertEquals(1, follower.getMembership().committedVersion(), cluster::describeNodes);
+    }
+
+    @Test
     void sendsNothingWithoutConfiguration() {
         List<Packet> packets = cluster.capturePackets(false, packet -> packet.senderNodeId() >= 3);
         cluster.runForMs(2_000);
