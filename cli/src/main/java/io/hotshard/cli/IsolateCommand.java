@@ -164,7 +164,7 @@ final class IsolateCommand extends ClusterCommand {
                                                 .isPresent())),
                 waiting.getTimeout());
         ShardRecord shard = finalState.getOwner(hash);
-        if (shard.dedicated() == undo) {
+        if (shard.dedicated() == undo || (!undo && shard.isolations().size() > 1)) {
             throw new IOException(findNewRefusal(admin, hash, earlierMoveIds)
                     .map(reason -> partition + " stays on shard " + shard.shardId() + ", because " + reason)
                     .orElse("the request for " + partition + " was cancelled by a node failure or by another"

@@ -6,6 +6,7 @@ import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
@@ -36,6 +37,18 @@ public final class Placement {
         shards.add(ShardRecord.createGeneral(
                 DirectoryShard.SHARD_ID, ReplicaSet.createStable(layout.placeDirectory(nodeCount)), List.of()));
         return ClusterState.EMPTY.applyDelta(new StateDelta(0, ClusterState.INITIAL_VERSION, nodes, shards, List.of()));
+    }
+
+    /**
+     * Returns three if only that count lets the directory survive the loss of any zone of nodes, and otherwise maxCount.
+     * The directory never tolerates fewer failed nodes than a shard of shardReplicaCount replicas does.
+     */
+    public static int limitDirectoryReplicas(int maxCount, List<NodeRecord> nodes, int shardReplicaCount) {
+        return shardReplicaCount < MAX_DIRECTORY_REPLICA_COUNT
+                        && !ZoneSpread.canSurviveZoneLoss(maxCount, nodes)
+                        && ZoneSpread.canSurviveZoneLoss(ZoneSpread.MIN_ZONE_COUNT, nodes)
+                ? Math.min(maxCount, ZoneSpread.MIN_ZONE_COUNT)
+                : maxCount;
     }
 
     /** Returns the greatest odd number, up to 5, of replicas that fit on nodeCount nodes. */

@@ -27,10 +27,11 @@ public record ReplicaLayout(List<Integer> shardOffsets, List<Integer> directoryO
         List<NodeRecord> ring =
                 nodes.stream().filter(NodeRecord::acceptsGeneralShards).toList();
         OffsetSelector selector = new OffsetSelector(ring);
+        int directoryReplicaCount =
+                Placement.limitDirectoryReplicas(Placement.countDirectoryReplicas(ring.size()), ring, replicaCount);
         return new ReplicaLayout(
                 selector.selectOffsets(replicaCount),
-                spreadOverZones(
-                        ring.reversed(), selector.selectOffsets(Placement.countDirectoryReplicas(ring.size()))));
+                spreadOverZones(ring.reversed(), selector.selectOffsets(directoryReplicaCount)));
     }
 
     /** The directory has one rotation, so each of its offsets can advance to a node of an unused machine and a least used zone. */

@@ -11,8 +11,10 @@ import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -29,8 +31,12 @@ final class ReportBuilder {
     private static final long MIN_BYTES_CHANGE = 1024 * 1024;
     private static final long MIN_BUSY_PERCENT_CHANGE = 10;
 
-    /** A leader's report as of timeMs, and the start of the interval over which its call rate is being measured. */
-    private record Sample(LeaderReport report, long timeMs, long rateStartMs, long rateStartReplyCount) {}
+    /**
+     * A leader's report as of timeMs, its last measured rate of replies, and the start of the interval over which the next
+     * rate is being measured.
+     */
+    private record Sample(
+            LeaderReport report, long timeMs, long repliesPerSecond, long rateStartMs, long rateStartReplyCount) {}
 
     private ControlOptions options;
     private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
@@ -106,17 +112,23 @@ final class ReportBuilder {
         Sample sample;
         if (previous == null || previous.report().term() != status.replica().term()) {
             Load load = new Load(status.rowMemoryBytes(), 0, List.of());
-            sample = new Sample(createLeaderReport(status, state, ranges, load), nowMs, nowMs, replyCount);
+            sample = new Sample(createLeaderReport(status, state, ranges, load), nowMs, 0, nowMs, replyCount);
         } else {
             long elapsedMs = nowMs - previous.rateStartMs();
             boolean intervalEnded = elapsedMs >= options.pollIntervalMs();
-            Load previousLoad = previous.report().load();
-            long callsPerSecond = intervalEnded
+            long repliesPerSecond = intervalEnded
                     ? (replyCount - previous.rateStartReplyCount()) * 1000 / elapsedMs
-                    : previousLoad.callsPerSecond();
+                    : previous.repliesPerSecond();
+            Load load = updateLoad(
+                    previous.report().load(),
+                    status.rowMemoryBytes(),
+                    repliesPerSecond,
+                    status.engine().hotPartitions(),
+                    state.findShard(status.shardId()));
             sample = new Sample(
-                    createLeaderReport(status, state, ranges, updateLoad(previousLoad, status, callsPerSecond)),
+                    createLeaderReport(status, state, ranges, load),
                     nowMs,
+                    repliesPerSecond,
                     intervalEnded ? nowMs : previous.rateStartMs(),
                     intervalEnded ? replyCount : previous.rateStartReplyCount());
         }
@@ -163,14 +175,29 @@ final class ReportBuilder {
         return report;
     }
 
-    private Load updateLoad(Load previous, ShardStatus status, long callsPerSecond) {
-        List<PartitionRate> hotPartitions = status.engine().hotPartitions().stream()
-                .filter(hot -> hot.callsPerSecond()
-                        >= (previous.getCallsPerSecond(hot.partition()) == 0
-                                ? options.hotCallsPerSecond()
-                                : options.getCooledCallsPerSecond()))
-                .map(hot -> new PartitionRate(hot.partition(), hot.callsPerSecond()))
-                .toList();
+    /** Returns the load to report after previous. */
+    Load updateLoad(
+            Load previous,
+            long rowBytes,
+            long repliesPerSecond,
+            List<HotPartition> measuredPartitions,
+            @Nullable ShardRecord shard) {
+        long executedPerSecond = Math.max(
+                repliesPerSecond,
+                measuredPartitions.stream()
+                        .mapToLong(HotPartition::callsPerSecond)
+                        .sum());
+        long callsPerSecond = repliesPerSecond;
+        List<PartitionRate> hotPartitions = new ArrayList<>();
+        for (HotPartition hot : measuredPartitions) {
+            long refusalsPerSecond = countRefusals(hot, executedPerSecond);
+            callsPerSecond += refusalsPerSecond;
+            long partitionCallsPerSecond = hot.callsPerSecond() + refusalsPerSecond;
+            boolean wasHot = previous.getCallsPerSecond(hot.partition()) > 0 || isIsolatedOn(shard, hot.partition());
+            if (partitionCallsPerSecond >= (wasHot ? options.getCooledCallsPerSecond() : options.hotCallsPerSecond())) {
+                hotPartitions.add(new PartitionRate(hot.partition(), partitionCallsPerSecond));
+            }
+        }
         // A fixed step could leave the rate of a cooled partition above a low threshold for ever.
         long minRateChange = options.hotCallsPerSecond() / 20;
 
@@ -181,9 +208,29 @@ final class ReportBuilder {
                         .anyMatch(hot -> hasChanged(
                                 previous.getCallsPerSecond(hot.partition()), hot.callsPerSecond(), minRateChange));
         return new Load(
-                suppressNoise(previous.rowBytes(), status.rowMemoryBytes(), MIN_BYTES_CHANGE),
+                suppressNoise(previous.rowBytes(), rowBytes, MIN_BYTES_CHANGE),
                 ratesChanged ? callsPerSecond : previous.callsPerSecond(),
                 ratesChanged ? hotPartitions : previous.hotPartitions());
+    }
+
+    /**
+     * Returns the share of the shard's refusals for a partition with the majority of the executed calls. Retries inflate
+     * them, so they raise its rate only up to hotCallsPerSecond.
+     */
+    private long countRefusals(HotPartition hot, long executedPerSecond) {
+        if (2 * hot.callsPerSecond() <= executedPerSecond) {
+            return 0;
+        }
+        return Math.min(
+                hot.shardRefusalsPerSecond() * hot.callsPerSecond() / executedPerSecond,
+                Math.max(0, options.hotCallsPerSecond() - hot.callsPerSecond()));
+    }
+
+    /** The leader of such a partition can lack an earlier report of it, as after its move. */
+    private static boolean isIsolatedOn(@Nullable ShardRecord shard, String partition) {
+        return shard != null
+                && shard.isolations().stream()
+                        .anyMatch(isolation -> isolation.partition().equals(partition));
     }
 
     private static LeaderReport createLeaderReport(

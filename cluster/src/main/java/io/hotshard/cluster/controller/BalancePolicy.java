@@ -3,6 +3,7 @@ package io.hotshard.cluster.controller;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.ZoneSpread;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class BalancePolicy implements Policy {
     public void planChanges(ClusterView view, Plan plan) {
         ClusterState state = plan.getState();
         if (!canBalance(view, state)) {
+            relieveCriticalZone(view, plan);
             return;
         }
         NodeSelector selector = new NodeSelector(view, state);
@@ -47,6 +49,37 @@ final class BalancePolicy implements Policy {
                 .or(replicas::moveLeader)
                 .or(ranges::moveRange)
                 .ifPresent(plan::putShard);
+    }
+
+    /**
+     * The dependence on one zone is a lack of redundancy. Its end therefore waits only for copies that load the cluster,
+     * and neither for the failures of other nodes nor for operations that can be stuck.
+     */
+    private static void relieveCriticalZone(ClusterView view, Plan plan) {
+        ClusterState state = plan.getState();
+        long copyCount = state.getShards().stream()
+                .filter(shard -> RepairPolicy.isCopyingData(shard) && hasLeaderAndLiveNodes(view, shard))
+                .count();
+        if (copyCount > state.getNodes().size() / NODES_PER_ADDITIONAL_OPERATION) {
+            return;
+        }
+        List<ShardRecord> dependentShards = state.getShards().stream()
+                .filter(shard -> shard.replicas().isStable() && view.isHealthy(shard.shardId()))
+                .filter(shard -> shard.getDataNodeIds().stream().allMatch(view::isLive))
+                .filter(shard -> new ZoneSpread(state, shard.getDataNodeIds())
+                        .findCriticalZone()
+                        .isPresent())
+                .toList();
+        if (!dependentShards.isEmpty()) {
+            new ZoneBalancer(view, state, new NodeSelector(view, state))
+                    .moveReplica(dependentShards)
+                    .ifPresent(plan::putShard);
+        }
+    }
+
+    private static boolean hasLeaderAndLiveNodes(ClusterView view, ShardRecord shard) {
+        return view.findLeader(shard.shardId()) != null
+                && shard.getDataNodeIds().stream().allMatch(view::isLive);
     }
 
     private static boolean canBalance(ClusterView view, ClusterState state) {

@@ -7,6 +7,8 @@ import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.cluster.tree.Summary;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +27,11 @@ public final class ClusterView {
     /** In repair delays. A change can try twelve nodes in that time. */
     private static final int UNREACHABLE_REPLICA_RETENTION_FACTOR = 180;
 
+    /** In repair delays. */
+    private static final int FAILED_CREATION_RETENTION_FACTOR = 15;
+
+    private record FailedCreation(List<Integer> nodeIds, long timeMs) {}
+
     record ReplicaId(int shardId, int nodeId) {}
 
     private record ReportedSize(long rowBytes, long sinceMs) {}
@@ -33,10 +40,12 @@ public final class ClusterView {
     private final SortedMap<Integer, NodeReport> reportsByNodeId = new TreeMap<>();
     private final Map<Integer, LeaderReport> leadersByShardId = new HashMap<>();
     private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
+    private final Map<Integer, Long> liveStartTimesMs = new HashMap<>();
     private final Map<Integer, Long> lastHotTimesMs = new HashMap<>();
     private final Map<Integer, ReportedSize> sizesByShardId = new HashMap<>();
     private final Map<ReplicaId, Long> lastUnreachableTimesMs = new HashMap<>();
     private final Set<ReplicaId> requestedRepairs = new LinkedHashSet<>();
+    private final List<FailedCreation> failedCreations = new ArrayList<>();
     private final MoveBackoff moveBackoff;
     private Summary summary = new Summary(List.of(), 0, List.of());
     private boolean rerouting;
@@ -62,7 +71,11 @@ public final class ClusterView {
             lastLiveTimesMs.put(report.nodeId(), nowMs);
             report.leaders().forEach(this::addLeader);
         }
+        liveStartTimesMs.keySet().retainAll(reportsByNodeId.keySet());
+        reportsByNodeId.keySet().forEach(nodeId -> liveStartTimesMs.putIfAbsent(nodeId, nowMs));
         leadersByShardId.values().forEach(this::observeSize);
+        failedCreations.removeIf(
+                creation -> nowMs - creation.timeMs() > FAILED_CREATION_RETENTION_FACTOR * options.repairDelayMs());
         long retentionMs = UNREACHABLE_REPLICA_RETENTION_FACTOR * options.repairDelayMs();
         lastUnreachableTimesMs.values().removeIf(lastTimeMs -> nowMs - lastTimeMs > retentionMs);
         if (!previousLiveNodeIds.equals(reportsByNodeId.keySet())) {
@@ -122,6 +135,11 @@ public final class ClusterView {
         return nowMs - lastLiveTimesMs.getOrDefault(nodeId, nowMs);
     }
 
+    /** Returns how long a node has been live without interruption, or 0. A new controller counts from its start. */
+    long getLiveDurationMs(int nodeId) {
+        return nowMs - liveStartTimesMs.getOrDefault(nodeId, nowMs);
+    }
+
     /** Returns whether a node is missing so briefly that the tree may only be routing around its ancestors. */
     boolean isRerouting() {
         return rerouting;
@@ -166,6 +184,27 @@ public final class ClusterView {
     /** Returns the time of a recent {@link #recordUnreachableReplica}, or Long.MIN_VALUE. */
     long getLastUnreachableTimeMs(int shardId, int nodeId) {
         return lastUnreachableTimesMs.getOrDefault(new ReplicaId(shardId, nodeId), Long.MIN_VALUE);
+    }
+
+    /** Records that the live nodes nodeIds have elected no leader for a new shard. */
+    void recordFailedCreation(List<Integer> nodeIds) {
+        failedCreations.add(new FailedCreation(nodeIds, nowMs));
+    }
+
+    /**
+     * Counts the recent failed creations of nodeId together with any of peerNodeIds, and adds all its repeated ones,
+     * which suggest that it reaches no peer.
+     */
+    int countFailedCreations(int nodeId, List<Integer> peerNodeIds) {
+        int ownCount = 0;
+        int sharedCount = 0;
+        for (FailedCreation creation : failedCreations) {
+            if (creation.nodeIds().contains(nodeId)) {
+                ownCount++;
+                sharedCount += Collections.disjoint(creation.nodeIds(), peerNodeIds) ? 0 : 1;
+            }
+        }
+        return sharedCount + Math.max(0, ownCount - 1);
     }
 
     /** Has the next plan replace a lost replica, without a repair delay and even during an outage. */

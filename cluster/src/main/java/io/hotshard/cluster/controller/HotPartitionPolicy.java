@@ -1,16 +1,20 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -31,41 +35,56 @@ final class HotPartitionPolicy implements Policy {
     /** A move to an equal machine gains nothing unless the partition's node has this much other load, relative to it. */
     private static final double MIN_COMPETING_LOAD_FRACTION = 0.2;
 
-    private record HotPartition(String partition, long sinceMs) {}
+    private record HotPartition(int shardId, String partition, long callsPerSecond, long hotMs) {}
 
-    private final Map<Integer, HotPartition> hotPartitionsByShardId = new HashMap<>();
+    /** Each partition has its own time, because the order of similar rates changes with every report. */
+    private final Stopwatches<String> hotTimes = new Stopwatches<>();
+
     private final Stopwatches<Integer> competitionTimes = new Stopwatches<>();
     private final Stopwatches<Long> coolingTimes = new Stopwatches<>();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         coolingTimes.removeKeys(hash -> plan.getState().findIsolatingShard(hash) == null);
+        Set<String> timedPartitions = new HashSet<>();
+        List<HotPartition> candidates = new ArrayList<>();
         for (ShardRecord shard : plan.getState().getDataShards()) {
             if (shard.dedicated()) {
                 shard.isolations().forEach(isolation -> endCooledIsolation(view, plan, shard, isolation));
             } else {
-                observeHotPartition(view, shard.shardId());
+                List<HotPartition> partitions = observeHotPartitions(view, plan.getState(), shard.shardId());
+                partitions.forEach(hot -> timedPartitions.add(hot.partition()));
+                partitions.stream()
+                        .max(Comparator.comparing((HotPartition hot) ->
+                                        hot.hotMs() >= view.getOptions().getMinIsolationDelayMs())
+                                .thenComparingLong(HotPartition::callsPerSecond))
+                        .ifPresent(candidates::add);
             }
         }
+        hotTimes.removeKeys(partition -> !timedPartitions.contains(partition));
         // The hottest partition gets the first choice of nodes.
-        hotPartitionsByShardId.entrySet().stream()
-                .sorted(Comparator.comparingLong(
-                        entry -> -view.getLoad(entry.getKey()).getHottestCallsPerSecond()))
-                .forEach(entry -> isolatePartition(
-                        view, plan, Objects.requireNonNull(view.findLeader(entry.getKey())), entry.getValue()));
+        candidates.sort(Comparator.comparingLong(hot -> -hot.callsPerSecond()));
+        candidates.forEach(
+                hot -> isolatePartition(view, plan, Objects.requireNonNull(view.findLeader(hot.shardId())), hot));
     }
 
-    private void observeHotPartition(ClusterView view, int shardId) {
-        String partition = view.getLoad(shardId).findHottestPartition();
-        if (partition == null) {
-            hotPartitionsByShardId.remove(shardId);
+    /** Returns none while one of them is leaving, since its move can relieve the node. */
+    private List<HotPartition> observeHotPartitions(ClusterView view, ClusterState state, int shardId) {
+        List<PartitionRate> rates = view.getLoad(shardId).hotPartitions();
+        if (rates.isEmpty()
+                || rates.stream()
+                        .anyMatch(
+                                rate -> state.findIsolatingShard(Isolation.hashPartition(rate.partition())) != null)) {
             competitionTimes.observeCondition(shardId, false, view.getTimeMs());
-        } else {
-            hotPartitionsByShardId.merge(
-                    shardId,
-                    new HotPartition(partition, view.getTimeMs()),
-                    (earlier, latest) -> earlier.partition().equals(partition) ? earlier : latest);
+            return List.of();
         }
+        return rates.stream()
+                .map(rate -> new HotPartition(
+                        shardId,
+                        rate.partition(),
+                        rate.callsPerSecond(),
+                        hotTimes.observeCondition(rate.partition(), true, view.getTimeMs())))
+                .toList();
     }
 
     private void isolatePartition(ClusterView view, Plan plan, LeaderReport leader, HotPartition hot) {
@@ -74,7 +93,7 @@ final class HotPartitionPolicy implements Policy {
         NodeSelector selector = new NodeSelector(view, plan.getState());
         long otherCallsPerSecond =
                 selector.getCallsPerSecond(leader.nodeId()) - leader.load().getHottestCallsPerSecond();
-        long hotMs = view.getTimeMs() - hot.sinceMs();
+        long hotMs = hot.hotMs();
         long competitionMs = competitionTimes.observeCondition(
                 leader.shardId(), hasCompetition(leader.load(), otherCallsPerSecond, options), view.getTimeMs());
         int busyPercent = view.getReport(leader.nodeId()).busyPercent();
@@ -84,8 +103,10 @@ final class HotPartitionPolicy implements Policy {
                 || plan.getState().findIsolatingShard(isolation.getHash()) != null) {
             return;
         }
-        Isolation rated = isolation.withCallsPerSecond(leader.load().getHottestCallsPerSecond());
+        Isolation rated = isolation.withCallsPerSecond(hot.callsPerSecond());
         Optional<ShardRecord> sharedShard = SalePlanner.listDestinations(plan.getState(), rated)
+                // A rate up to this threshold can stand for refused calls, whose cost would endanger a sale.
+                .filter(_ -> hot.callsPerSecond() > options.hotCallsPerSecond())
                 .filter(shard -> view.findLeader(shard.shardId()) != null)
                 .findFirst();
         if (sharedShard.isPresent()) {

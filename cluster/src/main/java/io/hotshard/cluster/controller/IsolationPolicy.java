@@ -11,7 +11,7 @@ import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -30,7 +30,7 @@ final class IsolationPolicy implements Policy {
 
     /**
      * Dedicates a spare or a new shard to a partition, on nodes that pass filter. Returns false if there are none, or if one
-     * zone would have their majority although three zones have live nodes.
+     * zone would have their majority although the live nodes permit a better spread.
      */
     static boolean startIsolation(ClusterView view, Plan plan, Isolation isolation, Predicate<NodeRecord> filter) {
         return startIsolation(view, plan, List.of(isolation), 0, filter, List.of());
@@ -44,30 +44,43 @@ final class IsolationPolicy implements Policy {
             long nodeCallsPerSecond,
             Predicate<NodeRecord> filter,
             List<Integer> preferredNodeIds) {
-        NodeSelector selector = new NodeSelector(view, plan.getState(), preferredNodeIds);
-        ShardRecord spare = plan.getState().getDataShards().stream()
+        if (view.isRecovering()) {
+            return false;
+        }
+        ClusterState state = plan.getState();
+        NodeSelector selector = new NodeSelector(view, state, preferredNodeIds);
+        Stream<ShardRecord> spares = state.getDataShards().stream()
                 .filter(ShardRecord::isSpare)
                 // An abandoned shard has no voters, but the report of its former leader can still be in the view.
                 .filter(shard -> !shard.getDataNodeIds().isEmpty())
-                .filter(shard -> shard.replicas().isStable() && view.findLeader(shard.shardId()) != null)
-                .findFirst()
-                .orElse(null);
-        ShardRecord shard = Objects.requireNonNullElse(
-                        spare, ShardRecord.createSpare(plan.getNextShardId(), ReplicaSet.createStable(List.of())))
-                .withIsolations(isolations, nodeCallsPerSecond);
+                .filter(shard -> shard.replicas().isStable() && view.findLeader(shard.shardId()) != null);
+        // The node of a spare's arbiter or former replica cannot host that spare, but it can host another shard.
+        ShardRecord newShard = ShardRecord.createSpare(plan.getNextShardId(), ReplicaSet.createStable(List.of()));
+        Optional<ShardRecord> placed = Stream.concat(spares, Stream.of(newShard))
+                .map(shard -> shard.withIsolations(isolations, nodeCallsPerSecond))
+                .flatMap(shard -> placeShard(view, state, selector, shard, filter).stream())
+                .findFirst();
+        placed.ifPresent(plan::putIsolatingShard);
+        return placed.isPresent();
+    }
+
+    private static Optional<ShardRecord> placeShard(
+            ClusterView view,
+            ClusterState state,
+            NodeSelector selector,
+            ShardRecord shard,
+            Predicate<NodeRecord> filter) {
         List<Integer> nodeIds = selector.selectAllNodes(shard, filter);
-        if (nodeIds.isEmpty() || view.isRecovering()) {
-            return false;
+        if (nodeIds.isEmpty()) {
+            return Optional.empty();
         }
-        ShardRecord placed = spare != null
-                ? shard.withDataNodes(nodeIds)
-                : shard.withReplicas(selector.createInitialVoters(nodeIds));
-        if (new ZoneSpread(plan.getState(), nodeIds).findCriticalZone().isPresent()
-                && ZoneSpread.canSurviveZoneLoss(plan.getState(), placed, node -> view.isLive(node.nodeId()))) {
-            return false;
-        }
-        plan.putIsolatingShard(placed);
-        return true;
+        ShardRecord placed = shard.getDataNodeIds().isEmpty()
+                ? shard.withReplicas(selector.createInitialVoters(nodeIds))
+                : shard.withDataNodes(nodeIds);
+        boolean dependsOnZone =
+                new ZoneSpread(state, nodeIds).findCriticalZone().isPresent()
+                        && ZoneSpread.canSurviveZoneLoss(state, placed, node -> view.isLive(node.nodeId()));
+        return dependsOnZone ? Optional.empty() : Optional.of(placed);
     }
 
     /** A node follows a redirect only to a shard that it knows, so its first move waits until all do. */

@@ -23,17 +23,16 @@ final class MoveCancellationPolicy implements Policy {
 
     private static void cancelMoveIfNeeded(ClusterView view, Plan plan, int sourceShardId, ShardRange move) {
         ShardRecord destination = plan.getState().getShard(move.shardId());
-        List<Long> isolatedHashes = destination.isolations().stream()
-                .map(Isolation::getHash)
-                .filter(move::containsHash)
+        List<Isolation> isolations = destination.isolations().stream()
+                .filter(isolation -> move.containsHash(isolation.getHash()))
                 .toList();
         LeaderReport leader = view.findLeader(sourceShardId);
         boolean refused = leader != null && move.equals(leader.refusedMove());
         if (refused) {
             view.getMoveBackoff().recordRefusal(sourceShardId, view.getTimeMs());
-            isolatedHashes.forEach(plan::endIsolation);
+            isolations.forEach(isolation -> plan.cancelIsolationMove(isolation, destination.nodeCallsPerSecond()));
         }
-        if (refused || (destination.dedicated() && isolatedHashes.isEmpty())) {
+        if (refused || (destination.dedicated() && isolations.isEmpty())) {
             plan.putShard(plan.getState().getShard(sourceShardId).withOutgoingMove(null));
         }
     }

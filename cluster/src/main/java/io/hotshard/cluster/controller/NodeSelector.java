@@ -85,6 +85,7 @@ final class NodeSelector {
         Comparator<NodeRecord> byUnreachability =
                 Comparator.comparingLong(node -> view.getLastUnreachableTimeMs(shard.shardId(), node.nodeId()));
         Set<Integer> excludedNodeIds = shard.isIsolatedAutomatically() ? SaleNodes.selectNodeIds(state) : Set.of();
+        boolean isEmpty = !shard.isDirectory() && shard.ranges().isEmpty();
         return state.getNodes().stream()
                 .filter(node -> canHost(node, shard) && !excludedNodeIds.contains(node.nodeId()) && filter.test(node))
                 .filter(node ->
@@ -92,6 +93,7 @@ final class NodeSelector {
                 .min(byUnreachability
                         .thenComparing(byZoneUse)
                         .thenComparing(node -> lacksDiskSpace(view, node, shard))
+                        .thenComparingInt(node -> isEmpty ? view.countFailedCreations(node.nodeId(), keptNodeIds) : 0)
                         .thenComparingInt(node -> -preferredNodeIds.reversed().indexOf(node.nodeId()))
                         .thenComparing(
                                 shard.isShared()

@@ -5,6 +5,7 @@ import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.FinalizedVersion;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -126,6 +127,20 @@ public final class Plan {
     void putIsolatingShard(ShardRecord shard) {
         shard.isolations().forEach(isolation -> endIsolation(isolation.getHash(), shard.shardId()));
         putShard(shard);
+    }
+
+    /**
+     * Takes isolation from a destination with nodeCallsPerSecond that cannot receive the partition. If the partition comes
+     * from a dedicated shard, it stays isolated there.
+     */
+    void cancelIsolationMove(Isolation isolation, long nodeCallsPerSecond) {
+        endIsolation(isolation.getHash());
+        ShardRecord owner = state.getOwner(isolation.getHash());
+        if (owner.isShared()) {
+            putShard(owner.withIsolation(isolation));
+        } else if (owner.dedicated() && !owner.hasIsolation()) {
+            putShard(owner.withIsolations(List.of(isolation), nodeCallsPerSecond));
+        }
     }
 
     void endIsolation(long partitionHash) {

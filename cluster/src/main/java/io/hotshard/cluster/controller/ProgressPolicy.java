@@ -1,7 +1,6 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
@@ -63,6 +62,9 @@ final class ProgressPolicy implements Policy {
     private static void replaceIfBlocked(ClusterView view, Plan plan, ShardRecord shard, long initialMs) {
         if (initialMs >= view.getOptions().repairDelayMs()
                 || (shard.isIsolatedAutomatically() && hasLostNode(view, shard))) {
+            if (shard.getDataNodeIds().stream().allMatch(view::isLive)) {
+                view.recordFailedCreation(shard.getDataNodeIds());
+            }
             abandonShard(plan, shard);
         } else if (shard.isIsolatedByOperator()
                 && hasLostNode(view, shard)
@@ -74,13 +76,7 @@ final class ProgressPolicy implements Policy {
     /** The first election needs all initial voters. The shard holds nothing, so another one is created instead. */
     private static void abandonShard(Plan plan, ShardRecord shard) {
         plan.putShard(ShardRecord.createSpare(shard.shardId(), ReplicaSet.createStable(List.of())));
-        // A partition that was to be split off a shared shard stays isolated there.
-        for (Isolation isolation : shard.isolations()) {
-            ShardRecord owner = plan.getState().getOwner(isolation.getHash());
-            if (owner.isShared()) {
-                plan.putShard(owner.withIsolation(isolation));
-            }
-        }
+        shard.isolations().forEach(isolation -> plan.cancelIsolationMove(isolation, shard.nodeCallsPerSecond()));
     }
 
     /** An isolation can select a node that has just failed. Returns false if it finds no other nodes. */

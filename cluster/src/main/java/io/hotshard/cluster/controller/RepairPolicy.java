@@ -1,9 +1,7 @@
 package io.hotshard.cluster.controller;
 
-import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.controller.ClusterView.ReplicaId;
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
@@ -17,7 +15,7 @@ import java.util.function.Predicate;
 
 /**
  * Replaces the replicas on lost and leaving nodes, and those of automatic isolations on {@link SaleNodes}. It also gives
- * the directory shard its full number of replicas. Until a replica is replaced, an arbiter has its vote.
+ * the directory shard its number of replicas. Until a replica is replaced, an arbiter has its vote.
  */
 final class RepairPolicy implements Policy {
     /** A larger share of unresponsive nodes suggests a partition, which rebuilding would only make worse. */
@@ -74,7 +72,7 @@ final class RepairPolicy implements Policy {
             }
         }
         arbiters.planChanges(view, plan);
-        growDirectory(view, plan);
+        DirectoryResizer.planChange(view, plan);
     }
 
     /**
@@ -145,7 +143,7 @@ final class RepairPolicy implements Policy {
         return shard.isDirectory() || (shard.hasIsolation() && !shard.isShared()) || isCopyingData(shard);
     }
 
-    private static boolean isCopyingData(ShardRecord shard) {
+    static boolean isCopyingData(ShardRecord shard) {
         return !shard.replicas().leavingNodeIds().isEmpty();
     }
 
@@ -224,7 +222,7 @@ final class RepairPolicy implements Policy {
         newNodeId.ifPresent(selectsLeader ? dataNodeIds::addFirst : dataNodeIds::addLast);
         boolean directoryShrinks = shard.isDirectory()
                 && !plan.getState().getNode(oldNodeId).isActive()
-                && dataNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()))
+                && dataNodeIds.size() >= DirectoryResizer.countReplicas(plan.getState())
                 && shard.replicas().demotedNodeIds().stream()
                                 .filter(dataNodeIds::contains)
                                 .count()
@@ -272,19 +270,6 @@ final class RepairPolicy implements Policy {
                 .filter(other -> isCopyingData(other) && view.findLeader(other.shardId()) != null)
                 .count();
         return changeCount < MIN_CONCURRENT_REPAIRS + state.getNodes().size() / NODES_PER_ADDITIONAL_REPAIR;
-    }
-
-    private static void growDirectory(ClusterView view, Plan plan) {
-        ShardRecord shard = plan.getState().getShard(DirectoryShard.SHARD_ID);
-        List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
-        if (shard.replicas().isStable()
-                && shard.replicas().arbiterNodeIds().isEmpty()
-                && dataNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
-            new NodeSelector(view, plan.getState())
-                    .selectNode(shard, dataNodeIds, _ -> true)
-                    .ifPresent(dataNodeIds::add);
-            plan.putShard(shard.withDataNodes(dataNodeIds));
-        }
     }
 
     /** Returns the number of machines that can host any shard. */

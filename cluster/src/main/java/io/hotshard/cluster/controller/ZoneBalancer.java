@@ -41,11 +41,8 @@ final class ZoneBalancer {
     }
 
     /** Returns the changed record. The directory and the dedicated shards come first. */
-    Optional<ShardRecord> moveReplica(List<ShardRecord> idleShards) {
-        return idleShards.stream()
-                // A copy slows a hot shard, so it waits until a zone that has returned is unlikely to fail again.
-                .filter(shard -> !view.wasRecentlyHot(shard.shardId())
-                        || view.getLiveSetAgeMs() >= view.getOptions().repairDelayMs())
+    Optional<ShardRecord> moveReplica(List<ShardRecord> healthyShards) {
+        return healthyShards.stream()
                 .sorted(Comparator.comparing(ShardRecord::isGeneral))
                 .flatMap(this::streamMoves)
                 .findFirst();
@@ -74,10 +71,15 @@ final class ZoneBalancer {
                 .filter(nodeId -> nodeId != oldNode.nodeId())
                 .sorted(Comparator.comparing(nodeId -> wasPreferred && nodeId != leaderNodeId))
                 .toList();
+        // A copy slows a hot shard, so it waits until a zone that has returned is unlikely to fail again.
+        long minLiveMs = Math.max(
+                view.getOptions().balanceDelayMs(),
+                view.wasRecentlyHot(shard.shardId()) ? view.getOptions().repairDelayMs() : 0);
         return selector.selectNode(
                         shard,
                         keptNodeIds,
                         node -> isBetterZone.test(node.zone())
+                                && view.getLiveDurationMs(node.nodeId()) >= minLiveMs
                                 && !NodeSelector.lacksDiskSpace(view, node, shard)
                                 && (!shard.isGeneral() || selector.getReplicaCount(node.nodeId()) < maxReplicaCount))
                 .map(nodeId -> shard.withDataNodes(

@@ -1,10 +1,13 @@
 package io.hotshard.cluster.directory;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** How a list of nodes, usually the replicas of one shard, is divided among zones. */
 public final class ZoneSpread {
@@ -25,14 +28,37 @@ public final class ZoneSpread {
 
     /** Returns whether shard could survive the loss of any zone on the active nodes that pass filter. */
     public static boolean canSurviveZoneLoss(ClusterState state, ShardRecord shard, Predicate<NodeRecord> filter) {
-        return shard.getDataNodeIds().size() >= MIN_ZONE_COUNT
-                && state.getNodes().stream()
-                                .filter(node -> node.acceptsShard(shard) && filter.test(node))
-                                .map(NodeRecord::zone)
-                                .distinct()
-                                .limit(MIN_ZONE_COUNT)
-                                .count()
-                        == MIN_ZONE_COUNT;
+        return canSurviveZoneLoss(
+                shard.getDataNodeIds().size(),
+                state.getNodes().stream()
+                        .filter(node -> node.acceptsShard(shard) && filter.test(node))
+                        .toList());
+    }
+
+    /** Returns whether the machines of nodes can host replicaCount replicas without a critical zone. */
+    public static boolean canSurviveZoneLoss(int replicaCount, List<NodeRecord> nodes) {
+        Map<String, Set<String>> machinesByZone = nodes.stream()
+                .collect(Collectors.groupingBy(
+                        NodeRecord::zone, Collectors.mapping(NodeRecord::machine, Collectors.toSet())));
+        return machinesByZone.values().stream()
+                        .mapToInt(machines -> Math.min(machines.size(), getMaxCountPerZone(replicaCount)))
+                        .sum()
+                >= replicaCount;
+    }
+
+    /** Returns whether shard could survive the loss of any zone if the present zones had enough machines. */
+    public static boolean hasEnoughZones(ClusterState state, ShardRecord shard) {
+        int replicaCount = shard.getDataNodeIds().size();
+        long zoneCount = state.getNodes().stream()
+                .filter(node -> node.acceptsShard(shard))
+                .map(NodeRecord::zone)
+                .distinct()
+                .count();
+        return replicaCount >= MIN_ZONE_COUNT && zoneCount * getMaxCountPerZone(replicaCount) >= replicaCount;
+    }
+
+    private static int getMaxCountPerZone(int replicaCount) {
+        return (replicaCount - 1) / 2;
     }
 
     public int getNodeCount(String zone) {

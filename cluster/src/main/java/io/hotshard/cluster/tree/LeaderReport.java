@@ -31,10 +31,6 @@ public record LeaderReport(
     public record Load(long rowBytes, long callsPerSecond, List<PartitionRate> hotPartitions) {
         public static final Load NONE = new Load(0, 0, List.of());
 
-        public @Nullable String findHottestPartition() {
-            return hotPartitions.isEmpty() ? null : hotPartitions.getFirst().partition();
-        }
-
         public long getHottestCallsPerSecond() {
             return hotPartitions.isEmpty() ? 0 : hotPartitions.getFirst().callsPerSecond();
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,12 @@ public final class PollingSubtree {
 
         @Nullable
         Report lastReport;
+
+        /**
+         * Whether a report of the child's process has covered all its live nodes. The first one can answer a poll of this
+         * node's previous controller or process, and so omit what only that one received.
+         */
+        boolean hasFullReport;
 
         Child(long nowMs) {
             lastHeardMs = nowMs;
@@ -56,7 +63,8 @@ public final class PollingSubtree {
         if (nowMs >= nextPollMs) {
             nextPollMs = nowMs + options.pollIntervalMs();
             selectChildren(state, nowMs);
-            childrenByNodeId.forEach((nodeId, child) -> sendPoll(nodeId, child.lastReport, state));
+            childrenByNodeId.forEach(
+                    (nodeId, child) -> sendPoll(nodeId, child.hasFullReport ? child.lastReport : null, state));
         }
         return nextPollMs;
     }
@@ -78,6 +86,10 @@ public final class PollingSubtree {
         }
         boolean wasUnresponsive = isUnresponsive(child, nowMs);
         child.lastHeardMs = nowMs;
+        child.hasFullReport = (child.hasFullReport
+                        && child.lastReport != null
+                        && child.lastReport.incarnation() == report.incarnation())
+                || isFullReport(report);
         child.lastReport = report;
         report.reports().forEach(this::putReport);
         if (wasUnresponsive) {
@@ -154,6 +166,13 @@ public final class PollingSubtree {
 
     private boolean isUnresponsive(Child child, long nowMs) {
         return nowMs - child.lastHeardMs >= options.getChildTimeoutMs();
+    }
+
+    private static boolean isFullReport(Report report) {
+        return report.reports().stream()
+                .map(NodeReport::nodeId)
+                .collect(Collectors.toSet())
+                .containsAll(report.summary().liveNodeIds());
     }
 
     private static boolean isOutdated(Report report, @Nullable Report lastReport) {

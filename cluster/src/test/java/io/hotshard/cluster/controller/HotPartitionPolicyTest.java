@@ -51,6 +51,26 @@ final class HotPartitionPolicyTest {
     }
 
     @Test
+    void isolatesOneOfTwoPartitionsThatAlternateAsTheHottest() {
+        PolicyModel model = createCluster(3);
+        model.hotPartition = null;
+        int shardId = getOwner(model, PARTITION).shardId();
+        List<String> partitions = IntStream.range(2, 1000)
+                .mapToObj(id -> "event:" + id)
+                .filter(partition -> getOwner(model, partition).shardId() == shardId)
+                .limit(2)
+                .toList();
+
+        for (int second = 0; second < 4; second++) {
+            model.callRatesByPartition.put(partitions.get(second % 2), 4_100L);
+            model.callRatesByPartition.put(partitions.get(1 - second % 2), 4_000L);
+            model.runFor(1);
+        }
+
+        assertEquals(1, model.state.listIsolations().size());
+    }
+
+    @Test
     void leavesAPartitionOnANodeThatIsNotBusy() {
         PolicyModel model = createCluster(3);
         model.busyPercents.clear();

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,9 @@ final class PolicyModel {
     /** Whether a change completes only once its new members are live, as on real nodes. */
     boolean awaitsNewMembers;
 
+    /** The sets of nodes that elect no leader. */
+    Predicate<List<Integer>> isDisconnected = _ -> false;
+
     boolean refusesMoves;
     ClusterState state;
 
@@ -61,7 +65,11 @@ final class PolicyModel {
     private long nowMs;
 
     PolicyModel(List<NodeRecord> nodes, int shardCount) {
-        state = Placement.createInitialState(nodes, shardCount, ReplicaLayout.createScattered(nodes, 3));
+        this(nodes, shardCount, 3);
+    }
+
+    PolicyModel(List<NodeRecord> nodes, int shardCount, int replicaCount) {
+        state = Placement.createInitialState(nodes, shardCount, ReplicaLayout.createScattered(nodes, replicaCount));
         ranges = state.getDirectory().getRangeMap();
         policies = Controller.createPolicies(state);
         state.getShards().forEach(shard -> completedReplicasByShardId.put(shard.shardId(), shard.replicas()));
@@ -170,7 +178,9 @@ final class PolicyModel {
         List<Integer> liveNodeIds = shard.getDataNodeIds().stream()
                 .filter(id -> !deadNodeIds.contains(id))
                 .toList();
-        if (liveNodeIds.size() <= shard.getDataNodeIds().size() / 2 || liveNodeIds.getFirst() != nodeId) {
+        if (liveNodeIds.size() <= shard.getDataNodeIds().size() / 2
+                || liveNodeIds.getFirst() != nodeId
+                || isDisconnected.test(liveNodeIds)) {
             return Optional.empty();
         }
         List<PartitionRate> hotPartitions = Stream.concat(

@@ -212,6 +212,21 @@ final class SalePolicyTest {
     }
 
     @Test
+    void keepsIsolationOnSharedShardAfterRefusedSplit() {
+        PolicyModel model = createCluster(9, 9);
+        isolate(model, List.of(new PartitionRate("event:0", 10_000), new PartitionRate("event:1", 10_000)));
+        model.runFor(6);
+        int shardId = listSharedShards(model).getFirst().shardId();
+
+        model.refusesMoves = true;
+        List.of("event:0", "event:1").forEach(partition -> model.callRatesByPartition.put(partition, CAPACITY));
+        model.runFor(20);
+
+        assertTrue(model.view.getMoveBackoff().hasRefusal(shardId));
+        assertEquals(2, model.state.getShard(shardId).isolations().size());
+    }
+
+    @Test
     void separatesDatesOfOneShardThatExceedTheirRates() {
         PolicyModel model = createCluster(9, 9);
         isolate(

@@ -1,6 +1,7 @@
 package io.hotshard.cluster.controller;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,7 +28,7 @@ final class ZonePolicyTest {
     private static final String PARTITION = "event:1";
 
     @ParameterizedTest
-    @ValueSource(strings = {"abcabcaba", "abcababa", "abcabcaaaaaa", "aaaabbbccc", "abcabcabcabcabcabca"})
+    @ValueSource(strings = {"abcabcaba", "abcaa", "abcababa", "abcabcaaaaaa", "aaaabbbccc", "abcabcabcabcabcabca"})
     void spreadsAllShardsOverUnequalZones(String zones) {
         PolicyModel model = createModel(zones, "");
         assertEquals(Optional.empty(), findCriticalZone(model, model.state.getShard(DirectoryShard.SHARD_ID)));
@@ -166,6 +167,111 @@ final class ZonePolicyTest {
         model.deadNodeIds.addAll(List.of(0, 3));
         model.runFor(5);
         assertEquals(NodeZones.UNNAMED, AvoidedZone.getZone(model.state));
+    }
+
+    @Test
+    void shrinksDirectoryAfterRemovalLeavesHalfOfItInOneZone() {
+        PolicyModel model = createModel("abcab", "");
+        model.applyCommand(new Command.RemoveNode(4));
+        model.runFor(60);
+        assertSpreadAndSettled(model);
+    }
+
+    @Test
+    void keepsThreeDirectoryReplicasUntilFiveCanSurviveZoneLoss() {
+        PolicyModel model = createModel("abc", "");
+        List.of(3, 4).forEach(nodeId -> model.applyCommand(new Command.AddNode(createNode(nodeId, 'a', false))));
+        model.runFor(60);
+        assertSpreadAndSettled(model);
+
+        model.applyCommand(new Command.AddNode(createNode(5, 'b', false)));
+        model.runFor(60);
+        assertSpreadAndSettled(model);
+        assertEquals(
+                5,
+                model.state.getShard(DirectoryShard.SHARD_ID).getDataNodeIds().size());
+    }
+
+    @Test
+    void leavesCriticalZoneWhileAnotherNodeKeepsFailing() {
+        PolicyModel model = createModel("abc".repeat(2), "a");
+        int failingNodeId = model.state.getNodes().size() - 1;
+        Plan plan = new Plan(model.state);
+        plan.putShard(model.state.getShard(0).withDataNodes(List.of(2, 5, 1)));
+        model.state = plan.getState();
+
+        for (int round = 0; round < 5; round++) {
+            model.deadNodeIds.add(failingNodeId);
+            model.runFor(2);
+            model.deadNodeIds.clear();
+            model.runFor(2);
+        }
+
+        assertEquals(Optional.empty(), findCriticalZone(model, model.state.getShard(0)));
+    }
+
+    @Test
+    void leavesCriticalZoneWhileAnotherShardCannotBeCreated() {
+        PolicyModel model = createModel("abc".repeat(2), "abc");
+        model.isDisconnected = nodeIds -> nodeIds.contains(6);
+        model.applyCommand(new Command.Isolate(PARTITION));
+        Plan plan = new Plan(model.state);
+        plan.putShard(model.state.getShard(0).withDataNodes(List.of(2, 5, 1)));
+        model.state = plan.getState();
+
+        model.runFor(10);
+
+        assertEquals(Optional.empty(), findCriticalZone(model, model.state.getShard(0)));
+    }
+
+    @Test
+    void isolatesWithFourReplicasInThreeZones() {
+        PolicyModel model = new PolicyModel(
+                IntStream.range(0, 6)
+                        .mapToObj(nodeId -> createNode(nodeId, "abc".charAt(nodeId % 3), false))
+                        .toList(),
+                2,
+                4);
+        model.runFor(1);
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(10);
+
+        assertTrue(getOwner(model, PARTITION).isIsolatedByOperator());
+        assertFalse(ZoneSpread.hasEnoughZones(model.state, getOwner(model, PARTITION)));
+    }
+
+    @Test
+    void isolatesOnNewShardWhileArbiterOfSpareHasLastNodeOfZone() {
+        PolicyModel model = createModel("abc", "abc");
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(10);
+        model.applyCommand(new Command.EndIsolation(PARTITION));
+        model.runFor(10);
+        model.deadNodeIds.add(5);
+        model.runFor(5);
+        assertEquals(List.of(2), model.state.getShard(3).replicas().arbiterNodeIds());
+
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(10);
+
+        assertTrue(getOwner(model, PARTITION).isIsolatedByOperator());
+        assertEquals(Optional.empty(), findCriticalZone(model, getOwner(model, PARTITION)));
+    }
+
+    @ParameterizedTest(name = "isOneNodeCutOff={0} attemptCount={1}")
+    @CsvSource({"false,2", "true,3"})
+    void repeatsIsolationOnOtherNodes(boolean isOneNodeCutOff, int attemptCount) {
+        PolicyModel model = createModel("abc", "abc");
+        model.isDisconnected = nodeIds -> isOneNodeCutOff
+                ? nodeIds.contains(3)
+                : nodeIds.stream().filter(nodeId -> nodeId >= 3).count() > 1;
+
+        for (int attempt = 0; attempt < attemptCount; attempt++) {
+            model.applyCommand(new Command.Isolate(PARTITION));
+            model.runFor(30);
+        }
+
+        assertTrue(getOwner(model, PARTITION).isIsolatedByOperator());
     }
 
     private static void assertSpreadAndSettled(PolicyModel model) {

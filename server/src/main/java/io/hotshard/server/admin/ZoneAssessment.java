@@ -24,7 +24,7 @@ final class ZoneAssessment {
     /** Warns of a placement that depends on one zone, unless the cluster has too few zones for a better one. */
     ShardSummary addProblem(ShardSummary summary) {
         ShardRecord shard = state.getShard(summary.shardId());
-        if (!ZoneSpread.canSurviveZoneLoss(state, shard, _ -> true)) {
+        if (!ZoneSpread.hasEnoughZones(state, shard)) {
             return summary;
         }
         return Stream.concat(Stream.of(shard.getDataNodeIds()), summary.voterSets().stream())

@@ -150,6 +150,10 @@ public final class DataDirectory implements AutoCloseable {
     /** Locks and marks the directory again if it was emptied while the node ran. */
     synchronized void restoreLayoutIfRemoved() throws IOException {
         if (Files.exists(getOwnerFile())) {
+            if (!Files.exists(path.resolve(AGENT_DIRECTORY_NAME))) {
+                // The removal can have been in progress during the last restoration.
+                openAgentFiles();
+            }
             return;
         }
         PrivateFiles.createDirectories(path);

@@ -201,7 +201,7 @@ final class ServerPlatform implements NodePlatform {
 
     @Override
     public Disk getAgentDisk() {
-        return faults.wrapDisk(agentDisk);
+        return faults.wrapDisk(new LayoutRestoringDisk(agentDisk, data));
     }
 
     @Override
