@@ -9,15 +9,20 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -82,6 +87,28 @@ final class FirstNodeFaultTest {
         admin.getClusterState();
 
         assertEquals(1, requestCount.get());
+    }
+
+    @Test
+    void asksForNoRunningNodeOfShardThatIsCreatedDuringSurvey() {
+        AtomicBoolean hasIsolated = new AtomicBoolean();
+        ClusterFile file = replaceFirstNode(exchange -> {
+            if (!hasIsolated.getAndSet(true)) {
+                cluster.admin.submitCommand(new Command.Isolate("event:1"));
+                long hash = Isolation.hashPartition("event:1");
+                cluster.admin.waitForState(state -> state.getOwner(hash).dedicated(), TestCluster.TIMEOUT);
+                cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            }
+            exchange.close();
+        });
+
+        ShardSummary shard = new AdminClient(file, TestCluster.TIMEOUT)
+                .surveyCluster()
+                .status()
+                .shards()
+                .get(4);
+
+        assertTrue(List.of(0).containsAll(shard.neededNodeIds()), shard::toString);
     }
 
     private ClusterFile replaceFirstNode(HttpHandler handler) {

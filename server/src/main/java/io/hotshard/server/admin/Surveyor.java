@@ -254,6 +254,7 @@ final class Surveyor {
             ClusterState state = fetchNewestState(reports, errors);
             adoptNodes(state);
             int reportCount = reports.size();
+            reports.values().removeIf(report -> precedesReplica(report, state));
             collectReports(nodesById.keySet(), reports, errors);
             // The known nodes can all be removed or cut off, and then have an outdated state.
             if (reports.size() == reportCount
@@ -261,6 +262,13 @@ final class Surveyor {
                 return new Survey(state, reports);
             }
         }
+    }
+
+    /** The wait for an unresponsive node separates the reports from the state, and a shard can be created meanwhile. */
+    private static boolean precedesReplica(NodeStatus report, ClusterState state) {
+        return state.getShardsWithMember(report.nodeId()).stream()
+                .anyMatch(shard -> report.findShard(shard.shardId()).isEmpty()
+                        && state.getShardVersion(shard.shardId()) > report.directoryVersion());
     }
 
     private void adoptNodes(ClusterState state) {
