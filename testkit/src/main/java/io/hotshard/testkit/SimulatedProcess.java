@@ -143,6 +143,12 @@ final class SimulatedProcess implements NodePlatform, NodeTransport {
         }
     }
 
+    /** The simulator runs no disk probe. */
+    @Override
+    public boolean isDiskStalled() {
+        return false;
+    }
+
     @Override
     public int getCpuSpeed() {
         return getMachineLoad().cpuSpeed();

@@ -248,7 +248,12 @@ public final class NodeAgent {
             reports.addCpuSpeed(host.getCpuSpeed());
             reports.setRetransmissions(host.getRetransmissionRates()
                     .sampleRates(state.getDirectory().getZones()));
-            fileTasks.measureUsableBytes(reports::addUsableDiskBytes);
+            if (host.isDiskStalled()) {
+                // The controller then selects this node for nothing, and PrepareStop replaces its replicas.
+                reports.addUsableDiskBytes(0);
+            } else {
+                fileTasks.measureUsableBytes(reports::addUsableDiskBytes);
+            }
         }
         boolean operationInProgress = false;
         for (int shardId : replicas.getOpenShardIds()) {

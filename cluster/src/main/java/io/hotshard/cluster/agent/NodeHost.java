@@ -39,5 +39,8 @@ public interface NodeHost {
     /** Returns the speed by which the controller compares this node with others, or 0. */
     int getCpuSpeed();
 
+    /** Returns whether the data directory's disk has completed no write for some time. */
+    boolean isDiskStalled();
+
     RetransmissionRates getRetransmissionRates();
 }

@@ -89,12 +89,8 @@ final class RepairPolicy implements Policy {
                         "shardId=" + shard.shardId() + " of nodeId=" + node.nodeId() + " has no leader",
                         view.findUnresponsiveNodeIds(plan.getState()));
             }
-            // An unreachable replica on a live node is probably opening, unless it has been demoted.
             List<Integer> lostNodeIds = shard.getDataNodeIds().stream()
-                    .filter(nodeId -> nodeId != node.nodeId()
-                            && !leader.reachableNodeIds().contains(nodeId))
-                    .filter(nodeId -> !view.isLive(nodeId)
-                            || shard.replicas().demotedNodeIds().contains(nodeId))
+                    .filter(nodeId -> nodeId != node.nodeId() && isUnableToCommit(view, shard, leader, nodeId))
                     .toList();
             boolean dependsOnNode = shard.getDataNodeIds().contains(node.nodeId())
                     && !lostNodeIds.isEmpty()
@@ -119,6 +115,18 @@ final class RepairPolicy implements Policy {
         }
         trial.getState().getShards().forEach(plan::putShard);
         blockedReplicas.forEach(view::requestRepair);
+    }
+
+    /**
+     * An unreachable replica on a live node is probably opening, unless it has been demoted. The replica of an idle shard
+     * stays reachable on a full or failing disk.
+     */
+    private static boolean isUnableToCommit(ClusterView view, ShardRecord shard, LeaderReport leader, int nodeId) {
+        if (view.isLive(nodeId) && view.getReport(nodeId).usableDiskBytes() == 0) {
+            return true;
+        }
+        return !leader.reachableNodeIds().contains(nodeId)
+                && (!view.isLive(nodeId) || shard.replicas().demotedNodeIds().contains(nodeId));
     }
 
     /** A learner's own copy can have used its space, so its replacement must have room even after such a copy. */

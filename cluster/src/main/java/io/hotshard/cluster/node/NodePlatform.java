@@ -50,6 +50,9 @@ public interface NodePlatform {
     /** Returns the approximate MHz that a thread can get whatever the node's own load, or 0 if unknown. It ignores brief changes. Any thread. */
     int getCpuSpeed();
 
+    /** Returns whether the data directory's disk has completed no write for some time. Any thread. */
+    boolean isDiskStalled();
+
     /** Any thread. */
     MachineLoad getMachineLoad();
 

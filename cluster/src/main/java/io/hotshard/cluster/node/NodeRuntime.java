@@ -296,6 +296,11 @@ public final class NodeRuntime implements NodeHost {
     }
 
     @Override
+    public boolean isDiskStalled() {
+        return platform.isDiskStalled();
+    }
+
+    @Override
     public int getCpuSpeed() {
         return options.slowLeaderPercent() == 0 ? 0 : platform.getCpuSpeed();
     }

@@ -96,6 +96,18 @@ class ArbiterPolicyTest {
     }
 
     @Test
+    void replacesReachableReplicaOnUnwritableDiskBeforeStop() {
+        PolicyModel model = PolicyModel.createCluster(5, 1);
+        List<Integer> nodeIds = getReplicas(model).dataNodeIds();
+        model.usableDiskBytesByNodeId.put(nodeIds.get(1), 0L);
+        model.runFor(1);
+
+        model.applyCommand(new Command.PrepareStop(nodeIds.get(2)));
+
+        assertEquals(List.of(nodeIds.get(1)), getReplicas(model).leavingNodeIds());
+    }
+
+    @Test
     void givesAFailedLearnerOfTheDirectoryNoArbiter() {
         PolicyModel model = PolicyModel.createCluster(4, 1);
         model.completesChanges = false;

@@ -215,6 +215,11 @@ final class ControlFuzzTest {
         public void applySetting(SettingRecord setting, Runnable onApplied) {}
 
         @Override
+        public boolean isDiskStalled() {
+            return false;
+        }
+
+        @Override
         public int getCpuSpeed() {
             return 0;
         }

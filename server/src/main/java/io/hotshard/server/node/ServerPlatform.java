@@ -148,7 +148,8 @@ final class ServerPlatform implements NodePlatform {
         return speedMeter;
     }
 
-    boolean isDiskStalled() {
+    @Override
+    public boolean isDiskStalled() {
         return diskProbe.isStalled();
     }
 
