@@ -36,7 +36,8 @@ final class DirectoryResizer {
                     .selectNode(shard, dataNodeIds, _ -> true)
                     .ifPresent(dataNodeIds::add);
         } else if (dataNodeIds.size() > replicaCount && canShrink(view, state, shard, replicaCount)) {
-            dataNodeIds.remove(selectSurplusNodeId(view, state, shard));
+            int surplusNodeId = selectSurplusNodeId(view, state, shard);
+            dataNodeIds.removeIf(nodeId -> nodeId == surplusNodeId);
         }
         plan.putShard(shard.withDataNodes(dataNodeIds));
     }
@@ -55,7 +56,7 @@ final class DirectoryResizer {
     }
 
     /** Returns the last follower of the zone with the most replicas. */
-    private static Integer selectSurplusNodeId(ClusterView view, ClusterState state, ShardRecord shard) {
+    private static int selectSurplusNodeId(ClusterView view, ClusterState state, ShardRecord shard) {
         ZoneSpread spread = new ZoneSpread(state, shard.getDataNodeIds());
         int leaderNodeId =
                 Objects.requireNonNull(view.findLeader(shard.shardId())).nodeId();
