@@ -393,8 +393,8 @@ final class ReplicaContext {
      */
     @Nullable
     LogPosition findMissingPosition() {
-        if (hasLogGap()
-                && !options.arbiter()
+        if (!options.arbiter()
+                && hasLogGap()
                 && applier.getCheckpointEndPosition().index() == 0) {
             long index =
                     Math.clamp(getCommitPoint().index(), log.getStartPosition().index(), log.getLastIndex());
