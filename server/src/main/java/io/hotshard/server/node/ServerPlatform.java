@@ -148,7 +148,8 @@ final class ServerPlatform implements NodePlatform {
         return speedMeter;
     }
 
-    boolean isDiskStalled() {
+    @Override
+    public boolean isDiskStalled() {
         return diskProbe.isStalled();
     }
 
@@ -201,7 +202,7 @@ final class ServerPlatform implements NodePlatform {
 
     @Override
     public Disk getAgentDisk() {
-        return faults.wrapDisk(agentDisk);
+        return faults.wrapDisk(new LayoutRestoringDisk(agentDisk, data));
     }
 
     @Override
