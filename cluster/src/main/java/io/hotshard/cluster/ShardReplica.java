@@ -386,6 +386,11 @@ public final class ShardReplica implements AutoCloseable {
         return !canBeLastCopy && replica.checkRemoval(voterNodeIds);
     }
 
+    /** See {@link Replica#setListedMembers}. */
+    public void setListedMembers(List<Integer> nodeIds) {
+        replica.setListedMembers(nodeIds);
+    }
+
     /** See {@link Replica#confirmRemoval}. */
     public boolean confirmRemoval(int nodeId, CommitPoint point) {
         return replica.confirmRemoval(nodeId, point);

@@ -1,8 +1,10 @@
 package io.hotshard.replication;
 
+import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.TakeoverRequest;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
+import io.hotshard.storage.log.LogPosition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +13,7 @@ import java.util.Set;
  * Decides when a follower replaces a live leader whose link to another voter is cut. That voter keeps requesting
  * pre-votes. The follower then requests pre-votes itself, and a transfer if every voter responds and one has no leader.
  * Without a transfer, the leader would keep appending, and voters with longer logs would refuse this follower.
+ * A replica that has lost its data cannot stand, so it reports its missing leader with pre-vote requests that cannot succeed.
  */
 final class CutLinkMonitor {
     // In election timeouts.
@@ -22,9 +25,15 @@ final class CutLinkMonitor {
     /** A voter whose links have just recovered can receive one probe before the leader's next heartbeat. */
     private static final int MIN_SUCCESSFUL_PROBE_COUNT = 5;
 
+    /** Every replica that has had a leader refuses a request of this term, without any effect on its own election. */
+    private static final long REPORT_TERM = 0;
+
     private final ReplicaContext context;
+    private final Set<Integer> reportingNodeIds = new HashSet<>();
     private final Set<Integer> respondedNodeIds = new HashSet<>();
 
+    private List<Integer> reportRecipientIds = List.of();
+    private long nextReportNs = Long.MIN_VALUE;
     private long term = -1;
     private long firstRequestNs;
     private long lastRequestNs;
@@ -44,6 +53,26 @@ final class CutLinkMonitor {
         return context.getNowNs() < backoffEndNs;
     }
 
+    void setReportRecipients(List<Integer> nodeIds) {
+        reportRecipientIds = nodeIds;
+    }
+
+    /** Call it at least twice per election timeout. */
+    void reportMissingLeader(Follower follower) {
+        if (context.getNowNs() < nextReportNs
+                || !(context.isRejoining() || context.isRebuilding())
+                || context.areFilesRemoved()
+                || follower.hasLiveLeader()) {
+            return;
+        }
+        nextReportNs = context.getNowNs() + context.electionTimeoutNs / 4;
+        Header header = new Header(REPORT_TERM, context.getIdentity(), context.getCommitPoint());
+        VoteRequest report = new VoteRequest(header, true, LogPosition.ORIGIN);
+        reportRecipientIds.stream()
+                .filter(nodeId -> nodeId != context.options.nodeId())
+                .forEach(nodeId -> context.sendMessage(nodeId, report));
+    }
+
     void handleVoteRequest(int senderNodeId, VoteRequest request, Follower follower) {
         if (!request.preVote() || !context.membership.isMember(senderNodeId) || !canTakeOver(follower)) {
             return;
@@ -54,8 +83,12 @@ final class CutLinkMonitor {
             firstRequestNs = nowNs;
             probeEndNs = Long.MIN_VALUE;
             successfulProbeCount = 0;
+            reportingNodeIds.clear();
         }
         lastRequestNs = nowNs;
+        if (request.header().term() == REPORT_TERM) {
+            reportingNodeIds.add(senderNodeId);
+        }
         long delayFactor = DETECTION_FACTOR + (long) STAGGER_FACTOR * context.membership.getOwnRank();
         if (nowNs - firstRequestNs >= delayFactor * context.electionTimeoutNs && nowNs >= probeEndNs) {
             startProbe();
@@ -71,7 +104,8 @@ final class CutLinkMonitor {
             return;
         }
         respondedNodeIds.add(senderNodeId);
-        hasGrantedPreVote |= response.granted();
+        // A replica without data refuses every pre-vote, so its recent report stands for the grant.
+        hasGrantedPreVote |= reportingNodeIds.remove(senderNodeId) || response.granted();
         if (hasProbeSucceeded() && ++successfulProbeCount >= MIN_SUCCESSFUL_PROBE_COUNT && canTakeOver(follower)) {
             takeoverRequestTerm = term;
             context.sendMessage(follower.getLeaderNodeId(), new TakeoverRequest(context.createHeader()));

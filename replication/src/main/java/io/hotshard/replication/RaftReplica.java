@@ -232,6 +232,9 @@ public final class RaftReplica implements Replica {
         prepareForInput();
         context.updateAcknowledgementState();
         makeDueTransition();
+        if (role instanceof Follower follower) {
+            cutLinkMonitor.reportMissingLeader(follower);
+        }
         if (role instanceof Leader leader) {
             leader.getRegistrar().poll();
             leader.getMembershipChange().poll();
@@ -421,6 +424,11 @@ public final class RaftReplica implements Replica {
     public boolean changeMembership(long version, Members members) {
         prepareForInput();
         return applier.isLeading() && requireLeader().getMembershipChange().requestChange(version, members);
+    }
+
+    @Override
+    public void setListedMembers(List<Integer> nodeIds) {
+        cutLinkMonitor.setReportRecipients(nodeIds);
     }
 
     @Override

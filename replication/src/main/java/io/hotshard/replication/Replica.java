@@ -119,6 +119,9 @@ public interface Replica {
      */
     boolean checkRemoval(List<Integer> voterNodeIds);
 
+    /** Sets the nodes to which this replica reports a missing leader while it has lost its data, and with it its members. */
+    void setListedMembers(List<Integer> nodeIds);
+
     /**
      * Returns whether nodeId may delete a closed replica whose files have point: this replica leads, has committed that
      * node's removal, and has point in its history, and no later commit of that replica can be lost. Another history is reported as a conflict.

@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.DirectoryShard;
@@ -24,6 +25,23 @@ final class UnreachableLearnerTest {
 
     @AutoClose
     private ControlledCluster test;
+
+    @Test
+    void rebuildsFollowerThatRestartsEmptyWhileCutFromLeader() {
+        test = new ControlledCluster(3, 0);
+        test.waitUntilSettled();
+        SimulatedShard shard = test.cluster.getShard(0);
+        int leaderNodeId = shard.findLeader().getNode().getNodeId();
+        SimulatedNode node = test.getNode((leaderNodeId + 1) % 3);
+        cutLink(leaderNodeId, node.getNodeId());
+        node.crashProcess(false);
+        node.restoreDisk(DiskImage.EMPTY);
+        node.startProcess();
+
+        test.cluster.runFor(15_000);
+
+        assertTrue(node.getHost(0).findStatus().replica().verified(), "the emptied follower is unverified");
+    }
 
     @Test
     void repairsOntoThirdNodeIfTwoAreUnreachable() {

@@ -263,6 +263,7 @@ public final class NodeAgent {
             operationInProgress |= shard != null && (shard.hasOperation() || isMoveDestination(shardId));
             host.submitToReplica(shardId, replica -> {
                 directReplica(replica, shard, directory, witnesses);
+                replica.setListedMembers(listStableMembers(shard));
                 ShardStatus status = replica.getStatus();
                 host.executeTask(() -> {
                     reports.addStatus(status, state, getTimeMs());
@@ -289,6 +290,15 @@ public final class NodeAgent {
             replica.changeMembership(shard.replicas().version(), members);
         }
         replica.orderMove(shard.outgoingMove());
+    }
+
+    /** Returns none unless this node is among them, so that neither a learner nor a removed replica disturbs them. */
+    private List<Integer> listStableMembers(@Nullable ShardRecord shard) {
+        return shard != null
+                        && shard.replicas().isStable()
+                        && shard.getDataNodeIds().contains(nodeId)
+                ? shard.getDataNodeIds()
+                : List.of();
     }
 
     private boolean isMoveDestination(int shardId) {
