@@ -1,5 +1,6 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,9 @@ final class Intermediaries {
 
     /** An intermediary is selected anew after this long, since it may have become busy. */
     private static final long SELECTION_TIMEOUT_NS = 500_000_000;
+
+    /** After this many failed relay candidates, the nodes that share a shard with an endpoint precede the remaining ones. */
+    private static final int MAX_FAILED_CANDIDATE_COUNT = 4;
 
     private static final class Selection {
         int nodeId = Frames.NO_NODE;
@@ -157,7 +161,7 @@ final class Intermediaries {
                 .filter(nodeId -> nodeId != context.nodeId && nodeId != targetNodeId)
                 .filter(nodeId -> !context.grid.areNeighbors(context.nodeId, nodeId) && canForward(nodeId))
                 .boxed();
-        List<Integer> nodeIds = Stream.concat(neighborIds, otherIds).toList();
+        List<Integer> nodeIds = addFallbackNodeIds(Stream.concat(neighborIds, otherIds), targetNodeId, selection);
         if (selection.failedNodeIds.containsAll(nodeIds)) {
             selection.failedNodeIds = Set.of();
         }
@@ -165,6 +169,30 @@ final class Intermediaries {
                 .filter(nodeId -> !selection.failedNodeIds.contains(nodeId))
                 .findFirst()
                 .orElse(Frames.NO_NODE);
+    }
+
+    /**
+     * Adds the nodes that the directory exempts from relaying, since they can have the only path. A leader that keeps its
+     * quorum reaches one of its followers, so those need not wait for the failure of all candidateIds.
+     */
+    private List<Integer> addFallbackNodeIds(Stream<Integer> candidateIds, int targetNodeId, Selection selection) {
+        List<Integer> nodeIds = candidateIds.toList();
+        if (selection.failedNodeIds.size() < MAX_FAILED_CANDIDATE_COUNT
+                && !selection.failedNodeIds.containsAll(nodeIds)) {
+            return nodeIds;
+        }
+        Directory directory = context.directory;
+        // A link that reports an unresponsive leader makes this node suspect that leader's followers too.
+        Stream<Integer> replicaPeerIds = IntStream.range(0, directory.getShardCount())
+                .mapToObj(directory::getReplicaNodeIds)
+                .filter(replicaNodeIds ->
+                        replicaNodeIds.contains(targetNodeId) || replicaNodeIds.contains(context.nodeId))
+                .flatMap(List::stream)
+                .filter(nodeId -> !directory.canRelay(nodeId) && !paths.isUnconnected(nodeId));
+        Stream<Integer> otherIds = directory.getServingNodeIds().stream().filter(paths::isDirect);
+        return Stream.concat(replicaPeerIds, Stream.concat(nodeIds.stream(), otherIds))
+                .filter(nodeId -> nodeId != context.nodeId && nodeId != targetNodeId)
+                .toList();
     }
 
     /** Adjacent nodes often fail together, so after a failure the latest answer decides between paths of equal cost. */
