@@ -27,6 +27,10 @@ public record CallError(
         long directoryVersion,
         @Nullable ShardRange redirect,
         boolean isFinal) {
+    /** A leader's reply to a call of {@link CallFrame#UNCHECKED_FUNCTION_ID} for a function that it has. Relays compare all fields. */
+    public static final CallError UNCHECKED_FUNCTION =
+            new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the client's node has yet to get this function");
+
     /** A bit of the outcome's byte. Only replies have it, and no stored result. */
     private static final int FINAL_FLAG = 0x40;
 

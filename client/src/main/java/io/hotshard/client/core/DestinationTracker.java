@@ -193,9 +193,9 @@ final class DestinationTracker {
                 startSelection(nowNs);
             }
             case OFFER -> {
-                if (relay == null
+                if (!isRelayed()
                         && (!isClientOverloaded || isLeaderUnreachable())
-                        && nowNs - leaderSilenceStartNs >= computeIndirectRouteDelayNs(notice, nowNs)
+                        && nowNs - leaderSilenceStartNs >= computeIndirectRouteDelayNs(node, notice, nowNs)
                         && !isLeaderSending(nowNs)) {
                     relay = node;
                     nodes.add(node);
@@ -209,7 +209,8 @@ final class DestinationTracker {
                 }
             }
             case DECLINE -> {
-                if (node == relay) {
+                // A relay that declines because of load still forwards calls, and an indirect route has no alternative.
+                if (node == relay && (notice.fanInLoad() == 0 || nextIndirectRouteProbeNs == NO_INDIRECT_ROUTE)) {
                     int maxDeclinedLoad = notice.fanInLoad() == 0 ? Integer.MAX_VALUE : notice.fanInLoad() - 1;
                     leaderLoad = Math.min(leaderLoad, maxDeclinedLoad);
                     node.avoidAsRelay(maxDeclinedLoad, nowNs + MILLISECONDS.toNanos(notice.argument()));
@@ -262,9 +263,11 @@ final class DestinationTracker {
         handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
     }
 
-    private static long computeIndirectRouteDelayNs(RelayFrame offer, long nowNs) {
+    /** A node that has recently failed as a relay waits longer, so that another follower's offer comes first. */
+    private static long computeIndirectRouteDelayNs(NodeConnection node, RelayFrame offer, long nowNs) {
         long roundTripNs = ProbeTiming.computeRoundTripNs((int) offer.argument(), nowNs);
-        return Math.max(INDIRECT_ROUTE_DELAY_NS, INDIRECT_ROUTE_DELAY_TO_ROUND_TRIP_RATIO * roundTripNs);
+        return Math.max(INDIRECT_ROUTE_DELAY_NS, INDIRECT_ROUTE_DELAY_TO_ROUND_TRIP_RATIO * roundTripNs)
+                + (node.canRelay(Integer.MAX_VALUE, nowNs) ? 0 : INDIRECT_ROUTE_DELAY_NS);
     }
 
     /**

@@ -95,6 +95,15 @@ final class ForwardedCalls {
         }
     }
 
+    /** Returns null if callId has been answered, or stands for several calls. */
+    @Nullable
+    StreamConnection findClient(int callId) {
+        int slot = callId & (clients.length - 1);
+        return getCallId(callIdPairs[slot]) == callId && clients[slot] instanceof StreamConnection client
+                ? client
+                : null;
+    }
+
     void answerCallsBelow(int callIdLimit, byte[] reply) {
         for (int index = 0; index < clients.length && callCount > 0; index++) {
             int callId = getCallId(callIdPairs[(nextCallId + index) & (clients.length - 1)]);

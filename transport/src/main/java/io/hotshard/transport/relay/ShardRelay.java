@@ -271,6 +271,14 @@ final class ShardRelay {
             tracker.handleProbeReply(replica, error, nowNs);
         } else if (error == null || error.code() != ErrorCode.UNAVAILABLE || error.redirect() != null) {
             forwardedCalls.answerCall(reply.getCallId(), frame, reply.getReplyOffset(), reply.getReplyLength());
+        } else if (error.equals(CallError.UNCHECKED_FUNCTION)) {
+            // This node has missed a deploy, so the leader is unchanged and only another route helps.
+            StreamConnection client = forwardedCalls.findClient(reply.getCallId());
+            if (client != null) {
+                client.sendFrame(
+                        RelayFrame.encodeNotice(RelayFrame.Kind.DECLINE, shardId, RelayContext.BUSY_RETRY_DELAY_MS));
+            }
+            forwardedCalls.answerCall(reply.getCallId(), frame, reply.getReplyOffset(), reply.getReplyLength());
         } else {
             boolean leads = error.leaderNodeId() == replica.nodeId;
             if (!leads) {

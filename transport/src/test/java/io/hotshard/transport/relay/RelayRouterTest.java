@@ -162,6 +162,21 @@ final class RelayRouterTest {
     }
 
     @Test
+    void declinesOnlyClientWhoseFunctionThisNodeLacks() {
+        Client refusedClient = new Client().sendCall();
+        Client otherClient = new Client().sendCall();
+        List<Attempt> attempts = collectAttempts();
+
+        sendReply(attempts.get(0), CallError.UNCHECKED_FUNCTION);
+        sendReply(attempts.get(1), SECOND_REPLY);
+
+        assertEquals(List.of(Kind.DECLINE), refusedClient.notices);
+        assertEquals(List.of(CallError.UNCHECKED_FUNCTION), refusedClient.replies);
+        assertEquals(List.of(), otherClient.notices);
+        assertEquals(List.of(SECOND_REPLY), otherClient.replies);
+    }
+
+    @Test
     void declinesWhileLeaderIsUnreachable() {
         Client client = new Client().sendCall();
         host.advanceMs(300);
