@@ -7,9 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.admin.AdminClient;
@@ -17,6 +22,8 @@ import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +52,32 @@ final class NodeIdentityTest {
             try (Server duplicate = startDuplicate(cluster, "\"localhost\"", "\"127.0.0.3\"")) {
                 assertFailsAsDuplicate(duplicate);
                 assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+            }
+            assertFalse(cluster.getServer(0).getFatalError().isDone());
+        }
+    }
+
+    /** The listener stands for a peer that resolves the name of node 0 to a duplicate. */
+    @Test
+    void restartedOriginalSurvivesRefusalsOfOnePeer() throws IOException {
+        ByteWriter refusal = new ByteWriter();
+        Frames.writeHeader(refusal, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
+        new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "another process runs").encode(refusal);
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.stopNode(nodeId);
+            }
+            cluster.startNode(0);
+            int port = cluster.getNodeDirectory(1).readConfig().getAddress().port();
+            try (ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
+                listener.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+                // With the backoff of dials, these refusals outlast the delay after which an empty node stops.
+                for (int refusalCount = 0; refusalCount < 25; refusalCount++) {
+                    try (FrameSocket socket = new FrameSocket(listener.accept())) {
+                        socket.receiveFrame();
+                        socket.sendFrame(refusal.toByteArray());
+                    }
+                }
             }
             assertFalse(cluster.getServer(0).getFatalError().isDone());
         }

@@ -114,6 +114,7 @@ public final class Node implements AutoCloseable {
             @Nullable NodeTls tls,
             BooleanSupplier warmingUp)
             throws IOException {
+        boolean hasStoredData = !data.openAgentFiles().listFiles().isEmpty();
         Node node = new Node(name, config, catalog, data, tls, warmingUp);
         try {
             node.listeners.bindPort(config.getAddress().port(), node.authenticator::acceptChannel);
@@ -122,7 +123,7 @@ public final class Node implements AutoCloseable {
             node.loops.stopLoops();
             throw e;
         }
-        node.peers.probeOwnAddress(config.getAddress());
+        node.peers.detectDuplicate(hasStoredData);
         // No replica may open with settings that the cached state overrides.
         node.platform.applyClusterSettings(() -> {});
         node.runtime.addSettingListener(

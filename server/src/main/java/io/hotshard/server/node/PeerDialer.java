@@ -52,6 +52,7 @@ final class PeerDialer {
     private final LocalProcess process;
     private final HostResolver hostResolver;
     private final Bootstrap bootstrap;
+    private final DuplicateDetector duplicateDetector = new DuplicateDetector();
     /** Name resolution blocks. */
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
@@ -71,7 +72,10 @@ final class PeerDialer {
 
     void dialPeer(NodeRecord peer, Callbacks callbacks) {
         NodeAddress address = NodeAddress.parseAddress(peer.address());
-        Runnable dialTask = () -> startDial(createDial(peer.nodeId(), address, false, callbacks));
+        BiConsumer<Connection, Hello> onAccepted = (_, _) -> duplicateDetector.recordAcceptance(peer.nodeId());
+        Callbacks recordingCallbacks =
+                new Callbacks(onAccepted.andThen(callbacks.onConnected()), callbacks.onFailure());
+        Runnable dialTask = () -> startDial(createDial(peer.nodeId(), address, false, recordingCallbacks));
         if (peer.isRemoved()) {
             proveSecret(peer.nodeId(), address, _ -> dialTask.run(), callbacks.onFailure());
         } else {
@@ -100,6 +104,24 @@ final class PeerDialer {
         startDial(createDial(nodeId, address, true, callbacks));
     }
 
+    /** Fails this process if another one answers at its address. A node need not be able to reach its own address. */
+    void probeOwnAddress() {
+        LongConsumer checkProcessId = processId -> {
+            if (processId != process.getProcessId()) {
+                process.failAsDuplicate();
+            }
+        };
+        probeAddress(config.nodeId(), config.getAddress(), checkProcessId, _ -> {});
+    }
+
+    private void handleDuplicateRefusal(int peerNodeId) {
+        if (duplicateDetector.recordRefusal(peerNodeId, System.nanoTime())) {
+            process.failAsDuplicate();
+        } else if (peerNodeId != config.nodeId()) {
+            probeOwnAddress();
+        }
+    }
+
     private static Callbacks createProbeCallbacks(Consumer<Hello> onAnswer, Consumer<String> onFailure) {
         BiConsumer<Connection, Hello> onConnected = (connection, answer) -> {
             connection.closeNow();
@@ -110,7 +132,8 @@ final class PeerDialer {
 
     private Dial createDial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {
         Hello hello = process.createHello(nodeId, probe);
-        return new Dial(address, hello, answer -> findProblem(hello, answer), process::failAsDuplicate, callbacks);
+        return new Dial(
+                address, hello, answer -> findProblem(hello, answer), () -> handleDuplicateRefusal(nodeId), callbacks);
     }
 
     private @Nullable String findProblem(Hello sent, Hello answer) {
@@ -130,6 +153,10 @@ final class PeerDialer {
 
     private static String describeUnexpectedPeer(Hello answer) {
         return "nodeId=" + answer.nodeId() + " answered at this address, or its node secret is wrong";
+    }
+
+    DuplicateDetector getDuplicateDetector() {
+        return duplicateDetector;
     }
 
     LocalProcess getProcess() {

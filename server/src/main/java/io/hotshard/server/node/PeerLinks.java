@@ -117,13 +117,16 @@ final class PeerLinks implements NodeTransport {
         boolean isFullMesh = NodeGrid.isFullMesh(
                 state.getNodes().stream().filter(node -> !node.isRemoved()).count());
         loop.execute(() -> {
+            int eagerPeerCount = 0;
             for (NodeRecord peer : state.getNodes()) {
                 boolean eager = peer.nodeId() != nodeId
                         && !peer.isRemoved()
                         && ((isMember && (isFullMesh || grid.areNeighbors(nodeId, peer.nodeId())))
                                 || shardPeerIds.contains(peer.nodeId()));
                 getLink(peer.nodeId()).configureLink(peer, eager);
+                eagerPeerCount += eager ? 1 : 0;
             }
+            dialer.getDuplicateDetector().setPeerCount(eagerPeerCount);
             configured.complete(null);
         });
     }
@@ -192,14 +195,12 @@ final class PeerLinks implements NodeTransport {
         createdLinks.forEach(PeerLink::clearPendingFrames);
     }
 
-    /** Fails this process if another one answers at its address. A node need not be able to reach its own address. */
-    void probeOwnAddress(NodeAddress address) {
-        LongConsumer checkProcessId = processId -> {
-            if (processId != process.getProcessId()) {
-                process.failAsDuplicate();
-            }
-        };
-        loop.execute(() -> dialer.probeAddress(nodeId, address, checkProcessId, _ -> {}));
+    /** hasStoredData is whether an earlier process has used the data directory. See {@link DuplicateDetector}. */
+    void detectDuplicate(boolean hasStoredData) {
+        loop.execute(() -> {
+            dialer.getDuplicateDetector().setHasStoredData(hasStoredData);
+            dialer.probeOwnAddress();
+        });
     }
 
     void stopDialing() {
@@ -350,6 +351,7 @@ final class PeerLinks implements NodeTransport {
     private void attachConnection(Hello hello, Connection connection) {
         if (connection.getChannel().isActive()) {
             connection.sendFrame(process.createHello(hello.nodeId(), false).encodeFrame());
+            dialer.getDuplicateDetector().recordAcceptance(hello.nodeId());
             getLink(hello.nodeId()).addAcceptedConnection(connection, hello.processId(), hello.versions());
         }
     }

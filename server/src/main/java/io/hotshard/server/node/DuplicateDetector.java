@@ -1,0 +1,42 @@
+package io.hotshard.server.node;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Decides when the refusals of peers prove that another process is this node. One refusal does not, because that peer
+ * alone can resolve the node's name to a duplicate. Peer loop only.
+ */
+final class DuplicateDetector {
+    /** A refused process dials again several times within this time. */
+    static final long REFUSAL_TIMEOUT_NS = 3_000_000_000L;
+
+    private final Map<Integer, Long> refusalTimesNsByNodeId = new HashMap<>();
+    private int peerCount = Integer.MAX_VALUE;
+    private boolean hasStoredData = true;
+    private boolean wasAccepted;
+    private long firstRefusalNs = Long.MAX_VALUE;
+
+    /** value is the number of peers to which the node stays connected. */
+    void setPeerCount(int value) {
+        peerCount = value;
+    }
+
+    void setHasStoredData(boolean value) {
+        hasStoredData = value;
+    }
+
+    void recordAcceptance(int peerNodeId) {
+        wasAccepted = true;
+        refusalTimesNsByNodeId.remove(peerNodeId);
+    }
+
+    /** Returns whether this process must stop. A minority suffices if it started empty and no peer ever accepts it. */
+    boolean recordRefusal(int peerNodeId, long nowNs) {
+        firstRefusalNs = Math.min(firstRefusalNs, nowNs);
+        refusalTimesNsByNodeId.put(peerNodeId, nowNs);
+        refusalTimesNsByNodeId.values().removeIf(timeNs -> nowNs - timeNs >= REFUSAL_TIMEOUT_NS);
+        return refusalTimesNsByNodeId.size() > peerCount / 2
+                || (!hasStoredData && !wasAccepted && nowNs - firstRefusalNs >= REFUSAL_TIMEOUT_NS);
+    }
+}

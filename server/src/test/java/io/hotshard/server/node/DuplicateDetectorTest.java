@@ -1,0 +1,42 @@
+package io.hotshard.server.node;
+
+import static io.hotshard.server.node.DuplicateDetector.REFUSAL_TIMEOUT_NS;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class DuplicateDetectorTest {
+    private final DuplicateDetector detector = new DuplicateDetector();
+
+    @BeforeEach
+    void setPeerCount() {
+        detector.setPeerCount(2);
+    }
+
+    @Test
+    void stopsNodeWithDataOnlyAfterRecentRefusalsOfMajority() {
+        assertFalse(detector.recordRefusal(1, 0));
+        assertFalse(detector.recordRefusal(1, REFUSAL_TIMEOUT_NS));
+        assertFalse(detector.recordRefusal(2, 2 * REFUSAL_TIMEOUT_NS));
+        detector.recordAcceptance(2);
+        assertFalse(detector.recordRefusal(1, 2 * REFUSAL_TIMEOUT_NS));
+        assertTrue(detector.recordRefusal(2, 2 * REFUSAL_TIMEOUT_NS));
+    }
+
+    @Test
+    void stopsEmptyNodeThatNoPeerAccepts() {
+        detector.setHasStoredData(false);
+        assertFalse(detector.recordRefusal(1, 0));
+        assertTrue(detector.recordRefusal(1, REFUSAL_TIMEOUT_NS));
+    }
+
+    @Test
+    void keepsEmptyNodeThatOnePeerHasAccepted() {
+        detector.setHasStoredData(false);
+        assertFalse(detector.recordRefusal(1, 0));
+        detector.recordAcceptance(2);
+        assertFalse(detector.recordRefusal(1, REFUSAL_TIMEOUT_NS));
+    }
+}
