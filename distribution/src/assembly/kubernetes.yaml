@@ -31,8 +31,10 @@ metadata:
 spec:
   serviceName: hotshard
   replicas: 3
-  # All pods start together. An update still replaces one at a time, and waits for its readiness.
+  # All pods start together.
   podManagementPolicy: Parallel
+  # A rolling update of parallel pods ignores the disruption budget, and can stop two at once. Evict the pods instead.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels:
       app.kubernetes.io/name: hotshard

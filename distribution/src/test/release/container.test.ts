@@ -11,13 +11,14 @@ import {
 import { NODE_IDS, ReleaseCluster } from "./release-cluster.js";
 
 const WAITING_MESSAGE = "Ready for the first start";
+const MANIFEST_PATH = join(REPOSITORY_ROOT, "distribution/src/assembly/kubernetes.yaml");
 
 /** The tests run in order on one cluster. Its nodes have the arguments of kubernetes.yaml, and the image's files only. */
 describe("nodes with a shared, read-only configuration", () => {
   let cluster: ReleaseCluster;
 
   before(async () => {
-    const manifest = await readFile(join(REPOSITORY_ROOT, "distribution/src/assembly/kubernetes.yaml"), "utf8");
+    const manifest = await readFile(MANIFEST_PATH, "utf8");
     const template = /args: \[(.*)]/.exec(manifest)?.[1] ?? assert.fail("kubernetes.yaml has no args");
     cluster = await ReleaseCluster.initializeCluster(["--shared-config"], (nodeId) =>
       template
@@ -61,6 +62,12 @@ describe("nodes with a shared, read-only configuration", () => {
     cluster.log = "";
     nodeIds.forEach((nodeId) => cluster.startNode(nodeId));
   }
+
+  test("are replaced only by evictions, which honor the disruption budget", async () => {
+    const manifest = await readFile(MANIFEST_PATH, "utf8");
+    assert.match(manifest, /^ {2}updateStrategy: \{ type: OnDelete }$/m);
+    assert.match(manifest, /^ {2}maxUnavailable: 1$/m);
+  });
 
   test("create the cluster only once the marker is deleted, also if a node restarts before that", async () => {
     NODE_IDS.forEach((nodeId) => cluster.startNode(nodeId));
