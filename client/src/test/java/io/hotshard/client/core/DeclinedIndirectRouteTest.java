@@ -31,7 +31,9 @@ final class DeclinedIndirectRouteTest {
     void prefersOfferOfFollowerThatHasNotFailed() {
         cutLeader(List.of());
         sendOffer(1);
+        // The client first selects node 2 as an ordinary relay, which releases it.
         sendFrame(1, RelayFrame.encodeNotice(Kind.DECLINE, 0, RETRY_DELAY_MS));
+        sendFrame(2, RelayFrame.encodeNotice(Kind.RELEASE, 0, 0));
         cluster.advanceMs(360);
         sendOffer(1);
         sendOffer(2);

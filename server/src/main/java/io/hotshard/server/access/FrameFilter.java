@@ -26,15 +26,22 @@ import org.jspecify.annotations.Nullable;
  * merges the client's calls with those of others. So no later stage knows of scopes.
  */
 public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consumer<byte[]> replySender) {
+    /** A node usually gets a deploy within this time. */
+    private static final int RELAY_RETRY_DELAY_MS = 1_000;
+
     /** Returns the frame to deliver, or null if it has been refused. It can change frame. Throws MalformedDataException. */
     public byte @Nullable [] filterFrame(byte[] frame) {
+        return filterFrame(frame, false);
+    }
+
+    private byte @Nullable [] filterFrame(byte[] frame, boolean isRelayed) {
         FrameType type = Frames.getType(frame);
         if (type == FrameType.RELAY) {
             RelayFrame relayed = RelayFrame.decodeFrame(frame);
             if (relayed.kind() != RelayFrame.Kind.CLIENT_CALLS) {
                 return frame;
             }
-            return filterFrame(relayed.payload()) == null ? null : relayed.encodeFrame();
+            return filterFrame(relayed.payload(), true) == null ? null : relayed.encodeFrame();
         }
         if (type != FrameType.CALLS && type != FrameType.EXPORT && type != FrameType.CHANGES) {
             return frame;
@@ -51,6 +58,11 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
         }
         if (refusal == null) {
             return frame;
+        }
+        if (isRelayed && refusal.code() == ErrorCode.UNAVAILABLE) {
+            // A client would keep a relay that answers.
+            replySender.accept(
+                    RelayFrame.encodeNotice(RelayFrame.Kind.DECLINE, Frames.getShardId(frame), RELAY_RETRY_DELAY_MS));
         }
         replySender.accept(ReplyFrame.refuseFrame(frame, refusal));
         return null;
