@@ -14,7 +14,7 @@ volumes are later lost or not mounted, all nodes format new shards, and the clus
 | A network command to waiting nodes | Needs an HTTP server and tokens before the node exists. A node that gets it late sees running peers, and joins as a lost disk. |
 | **Each node copies the marker to its volume, and waits until the shared one is deleted** | Built (`FirstStartGate`). The step cannot be forgotten, because nothing serves before it, and it restarts no pod. |
 
-Only the last was built. A marker that is deployed again is ignored by a node that has data or reaches a running peer. If all volumes are empty too, the nodes wait, and are not healthy.
+Only the last was built. A marker that is deployed again is ignored by a node that has data or reaches a running peer, and by a waiting node once its shards have had leaders. If all volumes are empty too, the nodes wait, and are not healthy.
 A pod that first starts after the deletion counts as a lost disk, so the manual says to wait for every pod.
 
 A node's own directory keeps its earlier behavior, since existing installations depend on it.

@@ -107,7 +107,8 @@ public final class Server implements AutoCloseable {
         boolean hasRunningPeer = StartupVersionCheck.checkRelease(dataPath, config, tls);
         Path marker = directory.sharedNodeId() == null
                 ? directory.getFirstStartMarker()
-                : FirstStartGate.waitForMarkerRemoval(directory.getFirstStartMarker(), dataPath, hasRunningPeer);
+                : new FirstStartGate(dataPath, config, tls)
+                        .waitForMarkerRemoval(directory.getFirstStartMarker(), hasRunningPeer);
         boolean isFirstStart = DataDirectory.isFirstStart(marker);
         DataDirectory data = DataDirectory.openDirectory(dataPath, config, marker);
         ClusterFile cluster = config.createClusterFile(tls == null ? null : tls.getCaCertificate());
