@@ -89,7 +89,8 @@ final class CallDecoder {
         if (function == null || function.isInternal() || call.hasFlag(CallFlags.LOOKUP)) {
             boolean isUnchecked = call.getFunctionId() == CallFrame.UNCHECKED_FUNCTION_ID;
             if (isUnchecked && catalog.findSignature((int) call.requestIdLow) != null) {
-                return refuseCall(call, ErrorCode.UNAVAILABLE, "the client's node has yet to get this function");
+                replySender.accept(call.getCaller(), CallError.UNCHECKED_FUNCTION.encodeReply());
+                return false;
             }
             if (isUnchecked || call.getFunctionId() == CallFrame.DENIED_FUNCTION_ID) {
                 return refuseCall(call, ErrorCode.PERMISSION_DENIED, "the token does not allow this function");
