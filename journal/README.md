@@ -87,7 +87,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The row store](design/row-store.md)
 - [The first seconds of a sale on real servers](design/sale-start.md)
 - [One command for a run on many machines](design/scenarios.md)
-- [Scheduled calls that fail](design/scheduled-calls.md)
+- [Scheduled calls that fail or wait](design/scheduled-calls.md)
 - [A shard's record of the schemas that have written it](design/schema-lineage.md)
 - [Seat inventory](design/seat-inventory.md)
 - [Sequenced links between shard leaders](design/sequenced-links.md)
@@ -232,6 +232,9 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A throttled store made the latest cut omit archived writes](bugs/backup/throttled-store-shortens-cut.md)
 - [A cluster that a1e7bf5d had restored never served after the upgrade](bugs/backup/upgrade-of-restored-cluster.md)
 - [Results of cluster version 3 were restored into release 0.4.0](bugs/backup/version-3-results-restore-into-version-2.md)
+- [A worker's wrong clock delayed the archive's pruning](bugs/backup/worker-clock-delays-pruning.md)
+- [A worker's restart ended the period of a spare shard](bugs/backup/worker-restart-ends-spare-period.md)
+- [A worker of release 0.4.0 dropped the spare periods](bugs/backup/worker-rollback-drops-spare-periods.md)
 - [A worker that started beside a stopped spare shard archived no time](bugs/backup/worker-starts-beside-stopped-spare-shard.md)
 
 ### Clients
@@ -272,11 +275,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
 - [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
 - [A scheduled call ran before its time after a correction of the clocks](bugs/clocks-and-ids/parked-call-runs-before-its-time.md)
+- [The partition lock starved calls with reserved IDs](bugs/clocks-and-ids/partition-lock-starves-reserved-ids.md)
 - [Calls with a key from the time and a busy row held the partition lock too long](bugs/clocks-and-ids/planned-time-holds-partition-lock.md)
 - [After `recover`, an expired request ran again and transaction IDs could repeat](bugs/clocks-and-ids/recover-repeats-ids.md)
+- [Calls with a reserved ID and a counter key starved each other](bugs/clocks-and-ids/reserved-ids-expire-each-other.md)
 - [A restore issued order IDs again](bugs/clocks-and-ids/restore-repeats-ids.md)
 - [One slow clock and one crash refused all writes](bugs/clocks-and-ids/slow-clock-and-crash.md)
 - [After clocks were behind, a restore issued IDs below those of the old cluster](bugs/clocks-and-ids/slow-clock-lowers-restored-ids.md)
+- [A restart with a slow clock between two crashes refused writes](bugs/clocks-and-ids/slow-clock-restart.md)
 - [A slow link left a shard without a time](bugs/clocks-and-ids/slow-link-stops-time.md)
 - [One wrong clock set a shard's time through an outdated confirmed time](bugs/clocks-and-ids/stale-confirmed-time.md)
 - [A call saw the time from before a suspension](bugs/clocks-and-ids/stale-time-after-suspend.md)
@@ -287,6 +293,19 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A request ID executed twice after an upgrade with clocks that were behind](bugs/clocks-and-ids/upgrade-with-slow-clocks.md)
 - [A wrong clock elsewhere, or in the past, became a shard's time](bugs/clocks-and-ids/wrong-shard-time.md)
 
+### Controller
+
+- [Resizing made the directory depend on one zone](bugs/controller/directory-depends-on-zone.md)
+- [An emptied node without replicas never created one](bugs/controller/emptied-idle-node.md)
+- [Hot partitions were not isolated, or counted as cool](bugs/controller/hot-partition-not-isolated.md)
+- [`isolate` was refused although suitable nodes existed](bugs/controller/isolate-refused.md)
+- [A shard's majority stayed in one zone](bugs/controller/majority-stays-in-zone.md)
+- [A new controller regarded a running node as dead](bugs/controller/missing-node-report.md)
+- [A move did not end while request IDs were looked up on disk](bugs/controller/move-behind-lookups.md)
+- [`prepare-stop` never replaced an idle shard's replica on a failing disk](bugs/controller/prepare-stop-ignores-failing-disk.md)
+- [A refused move ended an operator's isolation](bugs/controller/refused-move-ends-isolation.md)
+- [`status` asked for running nodes to come back](bugs/controller/status-needs-running-nodes.md)
+
 ### Deploy
 
 - [The crash of a node with a new `application.jar` stopped all writes](bugs/deploy/announced-jar-stops-writes.md)
@@ -295,6 +314,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A function that printed hung its nodes behind a stalled log collector](bugs/deploy/application-output-hangs-nodes.md)
 - [An application's output corrupted an export](bugs/deploy/application-output-in-export.md)
 - [One regular expression ended all three replicas](bugs/deploy/blocking-call-ends-nodes.md)
+- [The limits of a call broke a class initializer](bugs/deploy/call-limits-break-class-initializer.md)
 - [A record with a component named like its codec failed to load](bugs/deploy/codec-name-collision.md)
 - [`deploy` refused a valid jar, and a repeated `restore` left HTTP on the wrong application](bugs/deploy/deploy-refuses-valid-jar.md)
 - [`deploy` succeeded while a shard ran the replaced code](bugs/deploy/deploy-succeeds-before-shards-switch.md)
@@ -303,6 +323,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A node that had missed a deploy refused valid calls](bugs/deploy/front-end-misses-deploy.md)
 - [A node that had missed a deploy omitted appended result fields](bugs/deploy/front-end-omits-result-fields.md)
 - [A node without the application counted as healthy](bugs/deploy/healthy-without-application.md)
+- [Arithmetic on a huge number ended all three replicas](bugs/deploy/huge-numbers-end-nodes.md)
 - [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)
 - [A jar's services were not found, and a method named generate could not return null](bugs/deploy/jar-class-loading.md)
 - [Deployed jars were never deleted](bugs/deploy/jars-never-deleted.md)
@@ -328,6 +349,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A second start trusted a jar that the first had not](bugs/deploy/second-start-trusts-jar.md)
 - [The jar of an interrupted deploy stayed for ever](bugs/deploy/staged-jars-never-deleted.md)
 - [`status` omitted an interrupted deploy](bugs/deploy/status-omits-interrupted-deploy.md)
+- [One caller's timeouts refused a function for all callers](bugs/deploy/timeouts-refuse-other-partitions.md)
 - [A node with an unloadable `application.jar` exited with 1 instead of 78](bugs/deploy/unloadable-jar-exits-with-1.md)
 - [For a minute after the upgrade, each write reloads earlier jars](bugs/deploy/upgrade-reloads-versions.md)
 - [After a rollback to the bundled application, a restart deployed the withdrawn jar](bugs/deploy/withdrawn-jar-returns-after-restart.md)
@@ -375,40 +397,54 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An acknowledgement covered returns that were never applied](bugs/loans/acknowledged-unapplied-returns.md)
 - [A call whose borrowed key was a scheduled call's ID never committed](bugs/loans/call-id-key-never-commits.md)
 - [A call starved if the key of a borrowed row changed between executions](bugs/loans/changing-row-keys.md)
+- [Calls with a key from the system clock locked their partition in turn](bugs/loans/clock-key-calls-lock-partition-in-turn.md)
 - [A deposed leader reported a lost move](bugs/loans/deposed-leader-reports-lost-move.md)
 - [One shard's outage blocked the loans of a healthy owner](bugs/loans/earlier-waiters-block-healthy-owner.md)
 - [The calls for a failed shard disabled the partition lock](bugs/loans/failed-owner-disables-partition-lock.md)
 - [The outages of two borrowers stopped a third one's calls for 3.2 s](bugs/loans/gap-after-two-outages.md)
 - [Calls that borrowed large rows ended each leader in turn](bugs/loans/grants-exhaust-heap.md)
+- [An owner with a full disk kept logging the records of open loans](bugs/loans/loan-records-use-reserve-of-full-disk.md)
 - [Large loans were retransmitted until their calls timed out](bugs/loans/loan-retransmission-storm.md)
 - [Writes to borrowed rows took their owner far beyond its row memory](bugs/loans/loans-exceed-row-memory.md)
 - [Writes through loans filled their owner's disks](bugs/loans/loans-fill-owner-disks.md)
 - [With slow commits, a move pauses its range repeatedly and does not end](bugs/loans/move-freeze-timeout-too-short.md)
 - [A range move does not end while over 256 KiB of its changes are in flight](bugs/loans/move-never-freezes-at-high-write-rate.md)
+- [Loans never went through the followers of an isolated shard](bugs/loans/no-route-through-reserved-followers.md)
 - [A large outbox ended every later leader of its shard](bugs/loans/outbox-crash-loop.md)
 - [A stream of calls with a random key kept the partition lock held](bugs/loans/random-key-calls-hold-partition-lock.md)
 - [A row was lent to an abandoned shard, and never returned](bugs/loans/row-lent-to-abandoned-shard.md)
 - [A scan returned, or failed on, a lent row whose deletion was acknowledged](bugs/loans/scan-uses-outdated-lent-row.md)
+- [A backlog of slow scheduled calls took the whole executor](bugs/loans/scheduled-backlog-takes-the-executor.md)
+- [A client's scheduled call waited behind a backlog](bugs/loans/scheduled-call-waits-behind-backlog.md)
+- [Scheduled calls took a row's owner past its memory](bugs/loans/scheduled-calls-exceed-row-memory.md)
+- [Scheduled calls ignored the partition lock](bugs/loans/scheduled-calls-ignore-partition-lock.md)
+- [Slow retries delayed other scheduled calls](bugs/loans/slow-retries-delay-scheduled-calls.md)
 - [A call with a slower owner timed out beside calls with a fast one](bugs/loans/slower-owner-starves-behind-fast-calls.md)
+- [An unavailable wallet stopped all scheduled calls of a shard](bugs/loans/unavailable-wallet-stops-scheduled-calls.md)
 
 ### Memory
 
 - [Scattered deletions of small rows freed no row memory](bugs/memory/deletions-free-no-row-memory.md)
+- [Encoders checked their limits only afterwards](bugs/memory/encoding-ignores-limits.md)
 - [One `exportPartitions` ended two of three nodes](bugs/memory/export-exhausts-heap.md)
 - [Gaps between rows of over 8 KiB are not compacted](bugs/memory/gaps-between-large-rows.md)
 - [Growing rows stopped all writes at 80% of `rowMemoryBytes`](bugs/memory/growing-rows-stop-writes.md)
 - [Isolating a partition that does not fit twice makes every shard refuse inserts](bugs/memory/isolate-exhausts-row-memory.md)
 - [Queues and caches were bounded for each replica, and not for the node](bugs/memory/limits-for-each-replica.md)
 - [Thousands of clients that read seat maps exhausted a relay's heap](bugs/memory/reply-buffers-exhaust-heap.md)
+- [Any token could send the large bodies of a restore](bugs/memory/restore-bodies-need-no-scope.md)
 - [Rows took twice `rowMemoryBytes`](bugs/memory/rows-exceed-row-memory.md)
+- [A cache in a static field halted the node](bugs/memory/static-data-halts-node.md)
 - [A swallowed OutOfMemoryError lost acknowledged transactions](bugs/memory/swallowed-out-of-memory-error.md)
 - [One large deletion ended every leader](bugs/memory/undo-log-exhausts-heap.md)
 - [Unread replies of many connections exceed a node's memory](bugs/memory/unread-replies-exceed-node-memory.md)
 - [A waiting call kept its decoded arguments and its version](bugs/memory/waiting-call-keeps-arguments.md)
+- [Watches exhausted the heap](bugs/memory/watches-exhaust-heap.md)
 
 ### Network
 
 - [After `connectToPartition`, bulk calls with the admin token were denied](bugs/network/bulk-call-uses-relay.md)
+- [Busy followers ended a client's indirect route](bugs/network/busy-followers-decline-indirect-route.md)
 - [`restartSafe` missed a cut between two followers](bugs/network/cut-between-followers.md)
 - [A follower that was cut from its leader stayed behind](bugs/network/cut-follower-stays-behind.md)
 - [Behind a TCP proxy, a dead connection between nodes was never replaced](bugs/network/dead-connection-behind-proxy.md)
@@ -425,6 +461,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A move or an answer sent a frame above the limit](bugs/network/oversized-frames.md)
 - [A relay that paused repeatedly was kept](bugs/network/pausing-relay-is-kept.md)
 - [A reachable node was not reached](bugs/network/reachable-node-not-reached.md)
+- [A relay that had missed a deploy kept its clients](bugs/network/relay-without-function-keeps-clients.md)
 - [The relays of a popular event all forwarded through the same lost node](bugs/network/relays-of-one-row-share-a-lost-hop.md)
 - [Several shards that saturated one slow link held elections](bugs/network/shards-share-slow-link.md)
 - [Single calls took over a second after the loss of adjacent nodes](bugs/network/slow-calls-after-adjacent-nodes-are-lost.md)
@@ -460,8 +497,10 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
 - [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
 - [A kill during the first start left a new shard unavailable](bugs/operations/killed-first-start.md)
+- [A Kubernetes rollback stopped two of three nodes](bugs/operations/kubernetes-update-stops-two-nodes.md)
 - [A popular event was isolated late, because of its node's reported CPU utilization](bugs/operations/late-automatic-isolation.md)
 - [Names of an application collided with those of the metrics](bugs/operations/metric-name-collisions.md)
+- [One peer's name resolution ended the original node](bugs/operations/one-refusal-ends-original-node.md)
 - [Small faults at the edges of a node](bugs/operations/proxies-launcher-and-console.md)
 - [A node was ready while its replicas were rejoining](bugs/operations/ready-before-verification.md)
 - [No partition was hot while most of its calls were refused](bugs/operations/refused-partition-not-hot.md)
@@ -482,6 +521,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A trailing tab let a quote absorb rows of an import](bugs/operations/trailing-tab-disables-quote-check.md)
 - [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
 - [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
+- [A node that waited for the first start never noticed its peers](bugs/operations/waiting-node-ignores-later-peers.md)
 - [The warm-up stopped its own scratch shard, and waited until its limit](bugs/operations/warm-up-waits-for-stopped-scratch-shard.md)
 
 ### Recovery
@@ -500,6 +540,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A running replica without files blocked the election and `recover`](bugs/recovery/removed-files-block-recovery.md)
 - [A restored shard served its old state while `status` was healthy](bugs/recovery/restored-shard-serves.md)
 - [First-start markers created an existing shard again](bugs/recovery/shard-founded-again.md)
+- [`recover` left two histories although all nodes ran](bugs/recovery/two-histories-on-running-nodes.md)
 
 ### Replication
 
@@ -510,19 +551,24 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The controller never finished in one seed of 600](bugs/replication/controller-never-settles.md)
 - [A damaged `durable-end` hid the damage to a sole replica's last commit](bugs/replication/damaged-durable-end-hides-lost-commit.md)
 - [Removals and forced recoveries destroyed entries on weak evidence](bugs/replication/deletions-on-weak-evidence.md)
+- [An empty follower that was cut from its leader caused no takeover](bugs/replication/empty-cut-follower.md)
 - [Consumers of large entries exhausted a node's heap](bugs/replication/feed-of-large-entries.md)
 - [After a full restart, a follower without space blocks its shard](bugs/replication/full-follower-blocks-full-restart.md)
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)
 - [Leaders moved to slow nodes, and stayed there](bugs/replication/leaders-move-to-slow-nodes.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
+- [A running outdated replica blocked `recover --destroyed-nodes`](bugs/replication/outdated-vote-cancels-waiver.md)
 - [Calls within all limits built entries that nothing could read](bugs/replication/oversized-entries.md)
+- [A paused follower exhausted its leaders' heap](bugs/replication/paused-follower-exhausts-heap.md)
+- [Candidates discarded their pre-votes before they had a quorum](bugs/replication/pre-votes-expire.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
 - [Removed replicas stayed for good, and kept their nodes unready](bugs/replication/removed-replicas-never-deleted.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)
 - [A restarted replica won the election, and then replayed its log](bugs/replication/replaying-leader.md)
 - [A resumed deletion removed the files of a new replica](bugs/replication/resumed-deletion-removes-a-new-replica.md)
 - [A node that changed its role in one version had no replica](bugs/replication/role-change-in-one-version.md)
+- [Slow disks blocked the removal of a leader](bugs/replication/slow-disks-block-handover.md)
 - [A leader with a slow CPU kept leading](bugs/replication/slow-leader-keeps-leading.md)
 - [A batch of slow ticketing calls deposed its leader](bugs/replication/slow-round-causes-election.md)
 - [A shard's only replica took damage to its last commit for a torn write](bugs/replication/sole-voter-loses-last-group.md)
@@ -585,13 +631,17 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The log filled a disk for good](bugs/storage/log-fills-disk.md)
 - [A log without its checkpoint was deleted with the only copy of a commit](bugs/storage/log-without-checkpoint-deleted.md)
 - [A replica without space for two checkpoints stayed behind, or stayed full](bugs/storage/no-space-for-two-checkpoints.md)
+- [A brief read fault deleted the retained log](bugs/storage/read-fault-deletes-retained-log.md)
 - [A leader's failed read for an empty follower stopped the shard](bugs/storage/read-fault-stops-shard.md)
 - [A follower that refused a checkpoint never deleted its expired results](bugs/storage/refused-transfer-gets-no-expiry-floor.md)
 - [A rebuilt replica kept its old files without a report](bugs/storage/renamed-files-unreported.md)
 - [Restarts and reused log files kept deleted values](bugs/storage/restart-and-reuse-keep-deleted-values.md)
+- [Restarts renewed the age of an idle shard's retained log](bugs/storage/restarts-renew-retained-log.md)
 - [Result files kept deleted values](bugs/storage/result-files-keep-deleted-values.md)
 - [An unreadable follower deleted the second copy of acknowledged writes](bugs/storage/unreadable-replica-deletes-second-copy.md)
+- [Unreadable result files kept all others from being purged](bugs/storage/unreadable-result-file-blocks-purge.md)
 - [The warm-up filled the real node's disk](bugs/storage/warm-up-fills-disk.md)
+- [A wrong checksum on the leader stopped the shard](bugs/storage/wrong-checksum-stops-shard.md)
 - [One wrong clock changed how long the log was retained](bugs/storage/wrong-clock-changes-log-retention.md)
 
 ### Tests

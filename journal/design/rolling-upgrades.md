@@ -68,6 +68,7 @@ Other changes need no version, because 0.4.0 ignores them or never gets them:
 - The frame `TOKEN_LIST` goes only to a peer whose `HELLO` supports version 3, so revocation holds between upgraded nodes before finalization.
 - A forwarding client's `HELLO`, the feed's requests, and an archive's catalog have trailing fields. A node's status has optional ones.
 - An archive has the objects `damaged/*` and `cluster-id`, and a backup the attachment `paused-functions.txt`.
+- A shard's directory has the empty file `reached-time-MS`, and an archive the markers `spare-periods/*`.
 - The version of a setting can skip ahead.
 
 The simulator gives each node a version that travels with its frames. Every fourth seed starts at version 1 or 2.

@@ -18,3 +18,14 @@ The host withheld 117 s of processor time from the first run of bff32d59. In the
 An earlier series gave a p99 of 20.1, 19.1 and 18.7 ms for bff32d59, and 30.5, 23.8 and 30.0 for 12be1a33. In two of
 the latter, the warm-up waited for a stopped scratch shard, which cb30d6ad no longer does. That the wait caused the difference is
 not proven.
+
+## After the fixes of IDs, erasure and the feed's consumers
+
+The same method compared 60473559 with bff32d59. All audits passed.
+
+| Commit | Paid p50, ms | Paid p99, ms | Fewest paid orders in a second | Stolen CPU time, s |
+|---|---|---|---|---|
+| bff32d59 | 15.1, 8.8, 12.5 | 111.6, 19.1, 26.6 | 53,459, 57,307, 56,896 | 23.6, 1.7, 27.0 |
+| 60473559 | 11.1, 9.2, 10.9 | 28.3, 18.8, 25.9 | 57,103, 56,989, 57,017 | 3.2, 0.4, 3.6 |
+
+Only the second pair was undisturbed on both sides. Its p50 rose by 0.3 ms.
