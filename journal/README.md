@@ -646,6 +646,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Tests
 
+- [`ArbiterStatusTest` emptied two nodes before its arbiter voted](bugs/tests/arbiter-status-precondition.md)
 - [`bench --step audit` could not read a run of b3c411d](bugs/tests/audit-of-first-release.md)
 - [The manual contradicted itself](bugs/tests/contradictions-in-manual.md)
 - [Checks that had been loosened, and fixes without a test](bugs/tests/loosened-checks.md)

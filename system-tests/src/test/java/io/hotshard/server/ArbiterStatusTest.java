@@ -33,9 +33,13 @@ final class ArbiterStatusTest {
         }
     }
 
+    /** The voters are those in the leader's log, so the arbiter must also have all its entries. */
     private static boolean hasVotingArbiter(ClusterStatus status) {
         List<ReplicaSummary> replicas = status.shards().getFirst().replicas();
         return replicas.stream().anyMatch(replica -> replica.nodeId() == 2 && replica.demoted())
-                && replicas.stream().anyMatch(replica -> replica.nodeId() == 3 && replica.verified());
+                && replicas.stream()
+                        .anyMatch(replica -> replica.nodeId() == 3
+                                && replica.verified()
+                                && Long.valueOf(0).equals(replica.lagEntries()));
     }
 }
