@@ -15,7 +15,7 @@ quorum, and it is the process that clients reach.
 - Each process draws a random `processId`, and sends it in HELLO. An answer to a dial shows who holds the address.
 - An accepted connection from any other `processId` waits while the acceptor probes the peer's address. The same ID
   admits it. Another ID, or no answer, refuses it until its next attempt.
-- A process exits once most of its peers have found another ID. One peer suffices only if the process started without data and no peer accepts it.
+- A process exits once most of its peers have found another ID. One peer suffices only if no peer accepts it, or if it has the only replica of a shard.
 - A starting or refused node also probes its own address, which covers a cluster of one node.
 - HELLO and the `Hotshard-Node` header name the intended cluster and node, and the receiver checks them. A check of the
   response would come after an administration command had run.

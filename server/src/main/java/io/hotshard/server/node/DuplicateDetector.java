@@ -11,9 +11,13 @@ final class DuplicateDetector {
     /** A refused process dials again several times within this time. */
     static final long REFUSAL_TIMEOUT_NS = 3_000_000_000L;
 
+    /** The peers in an outdated directory can have been replaced, so that no majority of them answers. */
+    static final long STORED_DATA_TIMEOUT_NS = 10 * REFUSAL_TIMEOUT_NS;
+
     private final Map<Integer, Long> refusalTimesNsByNodeId = new HashMap<>();
     private int peerCount = Integer.MAX_VALUE;
     private boolean hasStoredData = true;
+    private boolean hasSoleReplica;
     private boolean wasAccepted;
     private long firstRefusalNs = Long.MAX_VALUE;
 
@@ -26,17 +30,24 @@ final class DuplicateDetector {
         hasStoredData = value;
     }
 
+    /** Two processes could each commit to a shard that has no other replica. */
+    void setHasSoleReplica(boolean value) {
+        hasSoleReplica = value;
+    }
+
     void recordAcceptance(int peerNodeId) {
         wasAccepted = true;
         refusalTimesNsByNodeId.remove(peerNodeId);
     }
 
-    /** Returns whether this process must stop. A minority suffices if it started empty and no peer ever accepts it. */
+    /** Returns whether this process must stop. A minority suffices if it has a sole replica, or if no peer ever accepts it. */
     boolean recordRefusal(int peerNodeId, long nowNs) {
         firstRefusalNs = Math.min(firstRefusalNs, nowNs);
         refusalTimesNsByNodeId.put(peerNodeId, nowNs);
         refusalTimesNsByNodeId.values().removeIf(timeNs -> nowNs - timeNs >= REFUSAL_TIMEOUT_NS);
-        return refusalTimesNsByNodeId.size() > peerCount / 2
-                || (!hasStoredData && !wasAccepted && nowNs - firstRefusalNs >= REFUSAL_TIMEOUT_NS);
+        return hasSoleReplica
+                || refusalTimesNsByNodeId.size() > peerCount / 2
+                || (!wasAccepted
+                        && nowNs - firstRefusalNs >= (hasStoredData ? STORED_DATA_TIMEOUT_NS : REFUSAL_TIMEOUT_NS));
     }
 }

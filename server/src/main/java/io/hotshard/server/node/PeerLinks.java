@@ -127,6 +127,9 @@ final class PeerLinks implements NodeTransport {
                 eagerPeerCount += eager ? 1 : 0;
             }
             dialer.getDuplicateDetector().setPeerCount(eagerPeerCount);
+            dialer.getDuplicateDetector()
+                    .setHasSoleReplica(state.getShardsOnNode(nodeId).stream()
+                            .anyMatch(shard -> shard.replicas().getNodeIds().size() == 1));
             configured.complete(null);
         });
     }

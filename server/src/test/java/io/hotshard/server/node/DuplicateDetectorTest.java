@@ -26,6 +26,20 @@ final class DuplicateDetectorTest {
     }
 
     @Test
+    void stopsSoleReplicaAtTheFirstRefusal() {
+        detector.setHasSoleReplica(true);
+        detector.recordAcceptance(2);
+        assertTrue(detector.recordRefusal(1, 0));
+    }
+
+    @Test
+    void stopsNodeWithDataThatNoPeerAccepts() {
+        assertFalse(detector.recordRefusal(1, 0));
+        assertFalse(detector.recordRefusal(1, DuplicateDetector.STORED_DATA_TIMEOUT_NS - 1));
+        assertTrue(detector.recordRefusal(1, DuplicateDetector.STORED_DATA_TIMEOUT_NS));
+    }
+
+    @Test
     void stopsEmptyNodeThatNoPeerAccepts() {
         detector.setHasStoredData(false);
         assertFalse(detector.recordRefusal(1, 0));
