@@ -54,7 +54,7 @@ fewer loans withhold nothing more. Otherwise the replay needs the loans of the o
 changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays.
 
 **Retention.** Each replica samples its loan records and fences every 10 s, or every quarter of a shorter retention. While one outlasts a sample, it **pins** the retained files from six samples before on, by a suffix of their names, so the pin
-survives a restart. Afterwards it renames them as if they had just been compacted. The limits on bytes still apply. A replica does not know whether the lent partition has changed, which would cost a lookup for each write, so any overdue loan pins.
+survives a restart. If its checkpoint has a loan, a restarted replica measures that period from its last compaction for four samples, and expires none of those files meanwhile. After the loan, it renames them as if they had just been compacted. The limits on bytes still apply. A replica does not know whether the lent partition has changed, which would cost a lookup for each write, so any overdue loan pins.
 A page ends with the retained file that it starts in, so a replay position is never in an older file than its loan's record. Stopping the expiry of all files was rejected: frequent outages would keep deleted values for ever.
 
 **The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.

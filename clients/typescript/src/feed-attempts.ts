@@ -2,12 +2,14 @@ import { getErrorMessage, HotshardError } from "./errors.js";
 import type { NodeSelector } from "./node-selector.js";
 import { computeRetryDelayMs, isRetryable } from "./retry.js";
 
-/** Exceeds the time after which a node ends a stream because it cannot read one shard. */
+/** Exceeds the time after which a node ends a stream because it cannot reach one shard. */
 const MIN_STABLE_STREAM_MS = 60_000;
 /** Exceeds the time after which a node frees the stream of a consumer whose host is down. */
 const OVERLOAD_TIMEOUT_MS = 45_000;
 /** Applies if some nodes have other failures. They may have free streams after a restart. */
 const MIXED_OVERLOAD_TIMEOUT_MS = 600_000;
+/** A stream that fails this late, without a page or an error from its node, has timed out. */
+const MIN_TIMEOUT_MS = 2000;
 
 interface Overload {
   readonly startMs: number;
@@ -20,7 +22,10 @@ export class FeedAttempts {
   readonly #nodes: NodeSelector;
   /** The nodes of the current round. Pages do not end it, because a node can deliver only some shards. */
   readonly #triedUrls = new Set<string>();
+  /** The nodes that are no spares, and whose last stream did not time out. */
+  readonly #responsiveUrls = new Set<string>();
   #deadlineMs: number;
+  #hasPage = false;
   #streamStartMs = 0;
   #retryIndex = 0;
   #refusal: HotshardError | undefined;
@@ -34,6 +39,7 @@ export class FeedAttempts {
 
   selectNode(nowMs: number): string {
     this.#streamStartMs = nowMs;
+    this.#hasPage = false;
     const url = this.#nodes.selectUntriedNode(nowMs, this.#triedUrls);
     if (url !== undefined) {
       return url;
@@ -44,6 +50,7 @@ export class FeedAttempts {
 
   recordPage(nowMs: number): void {
     this.#deadlineMs = Infinity;
+    this.#hasPage = true;
     this.#retryIndex = 0;
     this.#refusal = undefined;
     this.#overload = undefined;
@@ -66,12 +73,34 @@ export class FeedAttempts {
     }
     this.#triedUrls.add(nodeUrl);
     this.#checkOverload(error, nowMs);
-    if (nowMs >= this.#deadlineMs || (this.#refusal && !this.#nodes.selectUntriedNode(nowMs, this.#triedUrls))) {
+    const repeatsNodes = this.#repeatResponsiveNodes(nodeUrl, error, nowMs);
+    // The wait for a free stream has its own timeout.
+    const awaitsStream = !this.#refusal && this.#overload && nowMs - this.#overload.lastMs <= OVERLOAD_TIMEOUT_MS;
+    const hasExpired = nowMs >= this.#deadlineMs && !repeatsNodes && !awaitsStream;
+    if (hasExpired || (this.#refusal && !this.#nodes.selectUntriedNode(nowMs, this.#triedUrls))) {
       throw (
         this.#refusal ?? new HotshardError("UNAVAILABLE", "NOT_APPLIED", "", `${nodeUrl}: ${getErrorMessage(error)}`)
       );
     }
     return computeRetryDelayMs(error === this.#refusal ? 0 : this.#retryIndex++, 0);
+  }
+
+  /** A firewall can hide all spares, so the responsive nodes follow each spare's timeout. Returns whether they do now. */
+  #repeatResponsiveNodes(nodeUrl: string, error: unknown, nowMs: number): boolean {
+    const isTimeout =
+      !this.#hasPage && !(error instanceof HotshardError) && nowMs - this.#streamStartMs >= MIN_TIMEOUT_MS;
+    const isSpare = this.#nodes.isSpare(nodeUrl);
+    if (isTimeout || isSpare) {
+      this.#responsiveUrls.delete(nodeUrl);
+    } else {
+      this.#responsiveUrls.add(nodeUrl);
+    }
+    if (!isTimeout || !isSpare || this.#refusal || this.#responsiveUrls.size === 0) {
+      return false;
+    }
+    this.#responsiveUrls.forEach((url) => this.#triedUrls.delete(url));
+    this.#responsiveUrls.clear();
+    return true;
   }
 
   #checkOverload(error: unknown, nowMs: number): void {

@@ -97,6 +97,10 @@ export class NodeSelector {
     return selectFrom(this.#urls) ?? (triedSpareCount < MAX_SPARES_PER_ROUND ? selectFrom(this.#spareUrls) : undefined);
   }
 
+  isSpare(url: string): boolean {
+    return this.#spareUrls.includes(url);
+  }
+
   hasOtherNode(urls: ReadonlySet<string>): boolean {
     return this.#urls.some((url) => !urls.has(url)) || this.#spareUrls.some((url) => !urls.has(url));
   }

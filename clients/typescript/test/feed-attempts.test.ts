@@ -10,11 +10,15 @@ function createError(code: ErrorCode): HotshardError {
   return new HotshardError(code, "NOT_APPLIED", "", "cause");
 }
 
-/** Returns the attempts of a feed that has had a page from the only listed node. */
-function startFeed(): FeedAttempts {
+function createAttempts(): FeedAttempts {
   const nodes = new NodeSelector(["listed"]);
   nodes.setNodes(["listed"], SPARE_URLS);
-  const attempts = new FeedAttempts(nodes, 10_000);
+  return new FeedAttempts(nodes, 10_000);
+}
+
+/** Returns the attempts of a feed that has had a page from the only listed node. */
+function startFeed(): FeedAttempts {
+  const attempts = createAttempts();
   assert.equal(attempts.selectNode(0), "listed");
   attempts.recordPage(0);
   return attempts;
@@ -35,6 +39,27 @@ test("a change feed tries three unlisted nodes, and then the listed one again", 
 
   assert.equal(new Set(urls.slice(1, 4).filter((url) => SPARE_URLS.includes(url))).size, 3);
   assert.deepEqual([urls[0], urls[4]], ["listed", "listed"]);
+});
+
+test("a change feed returns to the listed node after each unlisted one that times out", () => {
+  const attempts = createAttempts();
+  const spareUrls = new Set<string>();
+  for (const second of [0, 4, 8]) {
+    assert.deepEqual(failStreams(attempts, createError("UNAVAILABLE"), second, 1), ["listed"]);
+    const spareUrl = attempts.selectNode(second * 1000);
+    spareUrls.add(spareUrl);
+    attempts.recordFailure(spareUrl, new Error("no response"), (second + 4) * 1000);
+  }
+
+  assert.equal(spareUrls.size, 3);
+  assert.throws(() => failStreams(attempts, createError("UNAVAILABLE"), 12, 1), { message: /listed: / });
+});
+
+test("a change feed waits for a free stream beyond the timeout of its start", () => {
+  const attempts = createAttempts();
+  failStreams(attempts, createError("OVERLOADED"), 0, 45);
+
+  assert.throws(() => failStreams(attempts, createError("OVERLOADED"), 45, 1), { code: "OVERLOADED" });
 });
 
 test("a change feed leaves a node that sends pages and then reports an unreadable shard", () => {

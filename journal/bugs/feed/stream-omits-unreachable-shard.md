@@ -4,8 +4,8 @@
 
 **Cause.** A stream ended only if its node could read no shard.
 
-**Fix.** It ends with `UNAVAILABLE` once one shard has failed for 15 s, or for five times as long as the stream's first replays took.
+**Fix.** It ends with `UNAVAILABLE` once a shard that [serves other nodes](shard-outage-ends-streams.md) has failed for 15 s, or for five times as long as the stream's first replays took.
 
-**Cost.** A node cannot tell a cut link from an outage. So while a shard is down, its HTTP consumers change node at that interval, which delays the other shards by about 2 s each time.
+**Cost.** The next stream replays the log of withheld changes.
 
 **Test.** `FeedAvailabilityTest.reportsOneUnreadableShardAmongReadableOnes`.

@@ -71,7 +71,7 @@ final class ChangesCommand extends ClusterCommand {
                     new ChangeJsonWriter(
                             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
                             true),
-                    false);
+                    null);
         }
         return SUCCESS;
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +79,10 @@ public final class EncodedChangeFeed implements AutoCloseable {
         return runAfterWait(consumer::hasPage, timeout, consumer::takePage);
     }
 
-    /** Throws UNAVAILABLE if {@link ChangeConsumer#hasUnreadableShard}, or if isIdle and {@link ChangeConsumer#isStalled}. */
-    public void requireReadableShards(boolean isIdle) {
+    /** Throws UNAVAILABLE if {@link ChangeConsumer#detectUnreachableShard}, or if isIdle and {@link ChangeConsumer#isStalled}. */
+    public void requireReadableShards(boolean isIdle, IntPredicate isServing) {
         runAfterWait(() -> true, Duration.ZERO, () -> {
-            if (consumer.hasUnreadableShard() || (isIdle && consumer.isStalled())) {
+            if (consumer.detectUnreachableShard(isServing) || (isIdle && consumer.isStalled())) {
                 throw new HotshardException(
                         ErrorCode.UNAVAILABLE,
                         Outcome.NOT_APPLIED,

@@ -259,10 +259,9 @@ final class DiskMonitor implements TransferAdmission {
         long monotonicMs = TimeUnit.NANOSECONDS.toMillis(nowNs);
         RetainedLog retained = log.getRetainedLog();
         dater.dateSegments(monotonicMs, wallClock.getAsLong(), confirmedClock.getAsLong(), batchTimeMs);
-        if (overdueLoans != null) {
-            overdueLoans.updatePins(monotonicMs, retention.durationMs());
-        }
-        retained.releaseExpiredSegments(monotonicMs, retention.durationMs());
+        long durationMs = retention.durationMs();
+        retained.releaseExpiredSegments(
+                monotonicMs, overdueLoans == null ? durationMs : overdueLoans.updatePins(monotonicMs, durationMs));
     }
 
     private boolean exceedsRetentionBudget(RetainedLog retained) {

@@ -21,11 +21,19 @@ final class OverdueLoanMonitor {
     /** Covers the detection, and the shorter loans that have overlapped before the overdue one. */
     private static final int PINNED_INTERVAL_COUNT = 6;
 
+    /** Covers the detection of a loan that was open before the replica's opening. */
+    private static final int RECOVERY_INTERVAL_COUNT = 4;
+
     private static final long NO_LOAN_ID = Long.MIN_VALUE;
 
     private final ShardStore store;
     private final RetainedLog retained;
     private final IntSupplier clusterVersion;
+
+    /** The last retained index at the opening if the checkpoint has a loan or a fence, or else 0. */
+    private final long recoveredIndex;
+
+    private long firstUpdateMs = Long.MAX_VALUE;
     private boolean isOverdue;
     private boolean hasSample;
     private long sampleTimeMs;
@@ -38,22 +46,31 @@ final class OverdueLoanMonitor {
         this.retained = retained;
         this.clusterVersion = clusterVersion;
         this.isOverdue = retained.hasPinnedSegment();
+        RowStore rows = store.getRows();
+        boolean hasLoan = StoredLoans.summarizeLoanIds(rows).getCount() > 0 || StoredLoans.hasFence(rows);
+        this.recoveredIndex = hasLoan ? retained.getLastIndex() : 0;
     }
 
-    /** Must precede each expiry check. */
-    void updatePins(long monotonicMs, long retentionMs) {
+    /** Must precede each expiry check, and returns the retention that this check must apply. */
+    long updatePins(long monotonicMs, long retentionMs) {
         long intervalMs = Math.min(MAX_SAMPLE_INTERVAL_MS, retentionMs / MIN_SAMPLES_PER_RETENTION);
-        if (!store.isLoadingRows()
-                && clusterVersion.getAsInt() >= ClusterVersions.V3
-                && (!hasSample || monotonicMs - sampleTimeMs >= intervalMs)) {
+        boolean canPin = clusterVersion.getAsInt() >= ClusterVersions.V3;
+        firstUpdateMs = Math.min(firstUpdateMs, monotonicMs);
+        if (!store.isLoadingRows() && canPin && (!hasSample || monotonicMs - sampleTimeMs >= intervalMs)) {
             sampleLoans(store.getRows());
             sampleTimeMs = monotonicMs;
         }
+        // No sample has covered the downtime, so the pinned period is then measured from the last compaction before it.
+        boolean isRecovering =
+                canPin && recoveredIndex > 0 && monotonicMs - firstUpdateMs < RECOVERY_INTERVAL_COUNT * intervalMs;
+        long referenceMs = isRecovering ? retained.getCompactionTimeMs(recoveredIndex, monotonicMs) : monotonicMs;
+        long pinStartMs = referenceMs - PINNED_INTERVAL_COUNT * intervalMs;
         if (isOverdue) {
-            retained.pinSegments(monotonicMs - PINNED_INTERVAL_COUNT * intervalMs);
+            retained.pinSegments(pinStartMs);
         } else {
             retained.unpinSegments(monotonicMs);
         }
+        return isRecovering ? Math.max(retentionMs, monotonicMs - pinStartMs) : retentionMs;
     }
 
     /** A fence stands for unknown loans of any ID. */

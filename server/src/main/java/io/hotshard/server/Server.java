@@ -16,6 +16,7 @@ import io.hotshard.server.console.ConsoleRoutes;
 import io.hotshard.server.deploy.ApplicationCode;
 import io.hotshard.server.deploy.ApplicationHost;
 import io.hotshard.server.feed.ChangesRoute;
+import io.hotshard.server.feed.ServingShardMonitor;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.http.WatchRoute;
@@ -65,6 +66,7 @@ public final class Server implements AutoCloseable {
     private final Node node;
     private final ConsoleRoutes console;
     private final HealthRoutes health;
+    private final ServingShardMonitor servingShards;
     private final ForwardingClients forwardingClients;
     private final HttpRouter router;
     private final PeerTokenFetcher tokenFetcher;
@@ -86,8 +88,9 @@ public final class Server implements AutoCloseable {
         this.console = new ConsoleRoutes(cluster, config.nodeId(), node.getTokens()::applyState);
         this.router = new HttpRouter(config.getIdentity(), node.getTokens());
         this.tokenFetcher = new PeerTokenFetcher(node.getTokens(), applications.createStartPeers());
-        this.health = new HealthRoutes(
-                node, new AdminClient(cluster), console::getVerdict, applications::isDeployUnconfirmed);
+        AdminClient admin = new AdminClient(cluster);
+        this.health = new HealthRoutes(node, admin, console::getVerdict, applications::isDeployUnconfirmed);
+        this.servingShards = new ServingShardMonitor(config.nodeId(), admin);
         this.forwardingClients = new ForwardingClients(node, cluster);
     }
 
@@ -204,7 +207,10 @@ public final class Server implements AutoCloseable {
         quarantines.addRoutes(router);
         new BackupRoute(node).addTo(router);
         new ChangesRoute(
-                        forwardingClients::getCurrentLoopClient, applications::getFrontEndSchemas, node.getHeapBudget())
+                        forwardingClients::getCurrentLoopClient,
+                        applications::getFrontEndSchemas,
+                        node.getHeapBudget(),
+                        servingShards)
                 .addTo(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         new FaultRoutes(node, allowsFaultInjection).addTo(router);

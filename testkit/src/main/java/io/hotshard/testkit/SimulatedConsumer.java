@@ -179,8 +179,8 @@ final class SimulatedConsumer {
         return partialPage != null && partialPage.getLength() > 0;
     }
 
-    boolean hasUnreadableShard() {
-        return Objects.requireNonNull(consumer).hasUnreadableShard();
+    boolean detectUnreachableShard(boolean isServing) {
+        return Objects.requireNonNull(consumer).detectUnreachableShard(_ -> isServing);
     }
 
     String describeWait() {

@@ -54,20 +54,41 @@ final class FeedAvailabilityTest {
 
     @Test
     void reportsOneUnreadableShardAmongReadableOnes() {
+        SimulatedConsumer consumer = startConsumerWithUnreadableShard();
+        assertFalse(pollForUnreachableShard(consumer, true, 15_000));
+        assertTrue(pollForUnreachableShard(consumer, true, 10_000));
+
+        test.cluster.getNetwork().unblockAllLinks();
+        test.waitUntil(() -> !consumer.detectUnreachableShard(true));
+    }
+
+    @Test
+    void reportsNoShardDuringOrAfterAnOutageForAllNodes() {
+        SimulatedConsumer consumer = startConsumerWithUnreadableShard();
+        assertFalse(pollForUnreachableShard(consumer, true, 10_000));
+        assertFalse(pollForUnreachableShard(consumer, false, 60_000));
+
+        test.cluster.getNetwork().unblockAllLinks();
+        assertFalse(pollForUnreachableShard(consumer, true, 30_000));
+    }
+
+    private SimulatedConsumer startConsumerWithUnreadableShard() {
         isolatePartition();
         SimulatedConsumer consumer = storeCursor();
         consumer.restartProcess(false, false, BUFFER_BYTES);
-        test.cluster.runFor(30_000);
-        assertFalse(consumer.hasUnreadableShard());
-
+        assertFalse(pollForUnreachableShard(consumer, true, 30_000));
         test.getState().getOwner(getHash()).getDataNodeIds().forEach(nodeId -> blockConsumer(nodes.get(nodeId)));
-        test.cluster.runFor(10_000);
-        assertFalse(consumer.hasUnreadableShard());
-        test.cluster.runFor(10_000);
-        assertTrue(consumer.hasUnreadableShard());
+        return consumer;
+    }
 
-        test.cluster.getNetwork().unblockAllLinks();
-        test.waitUntil(() -> !consumer.hasUnreadableShard());
+    private boolean pollForUnreachableShard(SimulatedConsumer consumer, boolean isServing, int durationMs) {
+        for (int timeMs = 0; timeMs < durationMs; timeMs += 500) {
+            test.cluster.runFor(500);
+            if (consumer.detectUnreachableShard(isServing)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Test

@@ -61,6 +61,42 @@ final class FeedLoanRetentionTest {
 
     @Test
     void continuesACurrentCursorWithWithheldChanges() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = withholdChanges();
+        readUntilLogExpires(consumer);
+
+        assertRestartDeliversWithheldChanges(consumer, returns);
+    }
+
+    @Test
+    void retainsWithheldChangesIfTheOwnerStopsBeforeItPinsThem() {
+        int retentionMs = 40_000;
+        setRetention(new ChangeRetention(retentionMs, Long.MAX_VALUE));
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = withholdChanges();
+        writeNeighbor(() -> {});
+        readPages(consumer, 1_000);
+
+        scenario.getHosts(OWNER).forEach(ReplicaHost::closeReplica);
+        scenario.cluster.runFor(2 * retentionMs);
+        scenario.getHosts(OWNER).forEach(ReplicaHost::openReplica);
+        readPages(consumer, 3 * RETENTION_MS);
+
+        assertRestartDeliversWithheldChanges(consumer, returns);
+    }
+
+    private void assertRestartDeliversWithheldChanges(SimulatedConsumer consumer, HeldFrames returns) {
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        readPages(consumer, 500);
+        assertEquals(List.of(), listCommitIds(consumer, counter));
+        returns.releaseFrames();
+        readPages(consumer, 5_000);
+
+        assertEquals(2, listCommitIds(consumer, counter).size());
+    }
+
+    @Test
+    void retainsWithheldChangesAfterTheirRelease() {
         assertRetainsWithheldChanges(false);
     }
 

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +66,8 @@ public final class ChangeConsumer {
     /** Longer than an election, which needs no operator's attention. */
     private static final long MIN_STALL_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** If no node can read the shard, the stream of the other shards is interrupted at this interval. */
-    private static final long UNREADABLE_SHARD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+    /** Exceeds the longest timeout of a request, so that a shard answers in time after an outage. */
+    private static final long UNREACHABLE_SHARD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
     private static final int REPLAY_DURATIONS_PER_TIMEOUT = 5;
 
@@ -212,17 +213,22 @@ public final class ChangeConsumer {
     }
 
     /**
-     * Returns whether a shard has failed for so long that another node should be tried. That node repeats this consumer's first
-     * replays, so the timeout grows with their duration.
+     * Returns whether a shard has served other nodes, but not this consumer, for so long that another node should be tried.
+     * That node repeats this consumer's first replays, so the timeout grows with their duration. Call it periodically.
+     *
+     * @param isServing gets only the IDs of shards that have failed for longer than an election, and must not block
      */
-    public boolean hasUnreadableShard() {
+    public boolean detectUnreachableShard(IntPredicate isServing) {
         long nowNs = clock.getMonotonicNs();
         long timeoutNs =
-                Math.max(UNREADABLE_SHARD_TIMEOUT_NS, REPLAY_DURATIONS_PER_TIMEOUT * (lastReplayNs - creationTimeNs));
-        return !hasOversizedPage
-                && shardsById.values().stream()
-                        .anyMatch(
-                                shard -> shard.hasRepeatedFailures() && shard.getFailureStartNs() <= nowNs - timeoutNs);
+                Math.max(UNREACHABLE_SHARD_TIMEOUT_NS, REPLAY_DURATIONS_PER_TIMEOUT * (lastReplayNs - creationTimeNs));
+        boolean hasTimedOut = false;
+        for (ShardFeed shard : shardsById.values()) {
+            boolean isUnreachable = shard.getFailureStartNs() <= nowNs - MIN_STALL_NS && isServing.test(shard.shardId);
+            hasTimedOut |= shard.updateUnreachableStartNs(isUnreachable, nowNs) <= nowNs - timeoutNs
+                    && shard.hasRepeatedFailures();
+        }
+        return hasTimedOut && !hasOversizedPage;
     }
 
     /** Returns whether every shard with a range has failed for longer than an election. */

@@ -69,6 +69,10 @@ final class ShardFeed {
     private long sendTimeNs = Long.MIN_VALUE / 2;
     private long connectDeadlineNs = Long.MAX_VALUE;
     private long failureStartNs = Long.MAX_VALUE;
+
+    /** Since when, during the present failures, other nodes have reported that the shard serves, or Long.MAX_VALUE. */
+    private long unreachableStartNs = Long.MAX_VALUE;
+
     private String lastFailure = "no replica has answered";
 
     ShardFeed(int shardId, ConnectionPool pool) {
@@ -203,6 +207,12 @@ final class ShardFeed {
     /** A slow reader can delay the attempt that follows a single failure. */
     boolean hasRepeatedFailures() {
         return failureCount >= MIN_REPEATED_FAILURE_COUNT;
+    }
+
+    /** Returns since when isServing has been true without an answer from the shard, or Long.MAX_VALUE. */
+    long updateUnreachableStartNs(boolean isServing, long nowNs) {
+        unreachableStartNs = isServing ? Math.min(unreachableStartNs, nowNs) : Long.MAX_VALUE;
+        return unreachableStartNs;
     }
 
     /** Returns whether the cluster has lost this shard, which the directory lacks. */
@@ -428,6 +438,7 @@ final class ShardFeed {
         hasAnswered = true;
         timeoutCount = 0;
         failureCount = 0;
+        unreachableStartNs = Long.MAX_VALUE;
         failureStartNs = Long.MAX_VALUE;
     }
 

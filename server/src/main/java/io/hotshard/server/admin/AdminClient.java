@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -98,6 +99,11 @@ public final class AdminClient {
     /** Returns the verdict of a recent survey that node has made. */
     public Verdict getVerdict(NodeRecord node) throws IOException {
         return surveyor.getVerdict(node);
+    }
+
+    /** Returns the data shards that serve according to a recent survey that nodeId has made. */
+    public Set<Integer> fetchServingShardIds(int nodeId) throws IOException {
+        return surveyor.fetchServingShardIds(nodeId);
     }
 
     public NodeStatus getNodeStatus(int nodeId) throws IOException {

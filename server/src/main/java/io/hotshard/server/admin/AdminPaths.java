@@ -14,6 +14,7 @@ public final class AdminPaths {
     /** Bounds that test. A node of release 0.4.0 answers a probe within 2 s. */
     public static final Duration PROBE_TIMEOUT = Duration.ofMillis(2_500);
 
+    public static final String CONSOLE_SNAPSHOT = "/v1/console/snapshot";
     public static final String VERDICT = "/v1/admin/verdict";
     public static final String CLUSTER_STATE = "/v1/admin/cluster-state";
     /** Answers 200 if the node knows that the tokens are those of init, and otherwise 409. */

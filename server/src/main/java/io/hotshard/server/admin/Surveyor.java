@@ -1,6 +1,7 @@
 package io.hotshard.server.admin;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -203,6 +205,18 @@ final class Surveyor {
     Verdict getVerdict(NodeRecord node) throws IOException {
         return MAPPER.readValue(
                 http.sendGet(convertNode(node), AdminPaths.VERDICT).requireOk().body(), Verdict.class);
+    }
+
+    Set<Integer> fetchServingShardIds(int nodeId) throws IOException {
+        Set<Integer> shardIds = new HashSet<>();
+        for (JsonNode shard :
+                MAPPER.readTree(fetchBody(nodeId, AdminPaths.CONSOLE_SNAPSHOT)).path("shards")) {
+            if (shard.hasNonNull("leaderNodeId")
+                    && !shard.path("health").asText().equals(Health.UNAVAILABLE.name())) {
+                shardIds.add(shard.path("shardId").asInt());
+            }
+        }
+        return shardIds;
     }
 
     ClusterFile.Node getNode(int nodeId) {

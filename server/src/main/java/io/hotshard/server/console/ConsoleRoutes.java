@@ -3,6 +3,7 @@ package io.hotshard.server.console;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.ClusterSurvey;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.SharedResult;
@@ -68,7 +69,7 @@ public final class ConsoleRoutes {
     public void addTo(HttpRouter router) {
         router.addRoute(
                 HttpMethod.GET,
-                "/v1/console/snapshot",
+                AdminPaths.CONSOLE_SNAPSHOT,
                 Access.CONSOLE,
                 _ -> snapshots.getResult().thenApplyAsync(ConsoleRoutes::createResponse));
         ApiResponse page = addFile(router, PATH, "index.html", "text/html");

@@ -60,9 +60,15 @@ public final class ChangesRoute {
     private final Supplier<HotshardClient> clients;
     private final Supplier<FrontEndSchemas> schemas;
     private final HeapBudget heap;
+    private final ServingShardMonitor servingShards;
     private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
 
-    public ChangesRoute(Supplier<HotshardClient> clients, Supplier<FrontEndSchemas> schemas, HeapBudget heap) {
+    public ChangesRoute(
+            Supplier<HotshardClient> clients,
+            Supplier<FrontEndSchemas> schemas,
+            HeapBudget heap,
+            ServingShardMonitor servingShards) {
+        this.servingShards = servingShards;
         this.heap = heap;
         this.clients = clients;
         this.schemas = schemas;
@@ -95,7 +101,7 @@ public final class ChangesRoute {
                     if (Request.isSet(selection.snapshotCursorOnly())) {
                         feed.writeSnapshotCursor(output);
                     } else {
-                        feed.writePages(output, true);
+                        feed.writePages(output, servingShards::isServing);
                     }
                 } catch (HotshardException e) {
                     output.writeError(e);

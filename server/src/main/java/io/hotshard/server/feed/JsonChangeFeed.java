@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A change feed as JSON Lines, for the changes command and the HTTP route. It follows the deploys of the application. */
@@ -61,9 +62,11 @@ public final class JsonChangeFeed implements AutoCloseable {
     /**
      * Returns only after the last page.
      *
-     * @param failsWhenStalled whether to throw UNAVAILABLE while a shard is unreadable, so that the reader tries another node
+     * @param isServing tells whether other nodes can read a shard. Unless it is null, this throws UNAVAILABLE if the reader
+     *     should try another node.
      */
-    public void writePages(ChangeJsonWriter output, boolean failsWhenStalled) throws IOException, InterruptedException {
+    public void writePages(ChangeJsonWriter output, @Nullable IntPredicate isServing)
+            throws IOException, InterruptedException {
         tables.forEach(table -> output.setTable(table, initialHistory));
         long nextCheckNs = System.nanoTime();
         ChangeConsumer.EncodedPage page;
@@ -84,14 +87,14 @@ public final class JsonChangeFeed implements AutoCloseable {
                 }
             }
             if (page.isPartial()) {
-                output.flushPartialPage(failsWhenStalled && page.chunks().isEmpty());
+                output.flushPartialPage(isServing != null && page.chunks().isEmpty());
             } else {
                 output.writeCursor(page.cursor(), page.isLast());
             }
             boolean isIdle = page.chunks().isEmpty();
-            if (failsWhenStalled && !page.isLast() && (isIdle || System.nanoTime() - nextCheckNs >= 0)) {
+            if (isServing != null && !page.isLast() && (isIdle || System.nanoTime() - nextCheckNs >= 0)) {
                 nextCheckNs = System.nanoTime() + CURSOR_INTERVAL.toNanos();
-                feed.requireReadableShards(isIdle);
+                feed.requireReadableShards(isIdle, isServing);
             }
         } while (!page.isLast());
     }

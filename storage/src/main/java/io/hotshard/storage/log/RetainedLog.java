@@ -165,6 +165,11 @@ public final class RetainedLog {
         return segmentsByFirstIndex.values().stream().anyMatch(RetainedSegment::isPinned);
     }
 
+    /** Returns the monotonic time at which the segment with index was compacted, or defaultMs if it is absent or undated. */
+    public long getCompactionTimeMs(long index, long defaultMs) {
+        return compactionTimesMs.getOrDefault(findSegment(index), defaultMs);
+    }
+
     /** Exempts the segments that were compacted or unpinned since startMs from expiry, also after the next opening. */
     public void pinSegments(long startMs) {
         for (RetainedSegment segment : List.copyOf(segmentsByFirstIndex.values())) {
@@ -211,7 +216,7 @@ public final class RetainedLog {
     }
 
     /** Returns the index of the last retained entry, or 0. */
-    long getLastIndex() {
+    public long getLastIndex() {
         return segmentsByFirstIndex.isEmpty()
                 ? 0
                 : segmentsByFirstIndex.lastEntry().getValue().lastIndex();

@@ -1,5 +1,6 @@
 package io.hotshard.server.feed;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -138,6 +139,30 @@ final class ChangeFeedTest {
 
         JsonNode lastLine = MAPPER.readTree(lines.limit(120).toList().getLast());
         assertEquals("UNAVAILABLE", lastLine.path("error").asText(), lastLine.toString());
+    }
+
+    @Test
+    void asksOtherNodesWhetherAShardServes() throws IOException {
+        startCluster(3, Transport.PLAINTEXT, Map.of(), null);
+        ServingShardMonitor monitor = new ServingShardMonitor(0, cluster.admin);
+        int absentShardId = cluster.admin.getClusterState().getShards().size();
+
+        cluster.stopNode(2);
+        cluster.waitForStatus(_ -> monitor.isServing(0) && !monitor.isServing(absentShardId));
+
+        // Node 0 cannot tell this from a partition.
+        cluster.stopNode(1);
+        cluster.waitForStatus(_ -> monitor.isServing(absentShardId));
+    }
+
+    @Test
+    void findsNoServingShardWithoutALeader() throws IOException {
+        startCluster(3, Transport.PLAINTEXT, Map.of(), null);
+        cluster.stopNode(1);
+        cluster.stopNode(2);
+
+        cluster.waitForStatus(_ ->
+                assertDoesNotThrow(() -> cluster.admin.fetchServingShardIds(0)).isEmpty());
     }
 
     @Test
