@@ -70,7 +70,7 @@ final class FeedLoanRetentionTest {
 
     @Test
     void retainsWithheldChangesIfTheOwnerStopsBeforeItPinsThem() {
-        int retentionMs = 40_000;
+        long retentionMs = 40_000;
         setRetention(new ChangeRetention(retentionMs, Long.MAX_VALUE));
         SimulatedConsumer consumer = startConsumer();
         HeldFrames returns = withholdChanges();
