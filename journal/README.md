@@ -378,12 +378,15 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An outdated directory made the feed report lost history](bugs/feed/outdated-directory-reports-lost-history.md)
 - [A node that had missed a deploy ended a feed of a new table](bugs/feed/outdated-node-refuses-a-new-table.md)
 - [An owner's failure within a large commit stopped all shards' changes](bugs/feed/owner-failure-in-large-commit-stops-other-shards.md)
+- [Withheld changes expired if their owner was down before it pinned them](bugs/feed/owner-outage-expires-withheld-changes.md)
 - [A paused consumer could report lost history without proof](bugs/feed/paused-consumer-reports-lost-history.md)
 - [The feed read suspended and partly restored shards](bugs/feed/reads-shards-that-serve-nothing.md)
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
+- [A shard's outage ended the HTTP streams of healthy shards](bugs/feed/shard-outage-ends-streams.md)
 - [The snapshot of an always lent partition was read and discarded repeatedly](bugs/feed/snapshot-of-always-lent-partition-stalls.md)
 - [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
 - [An HTTP stream stayed open without a shard that its node could not reach](bugs/feed/stream-omits-unreachable-shard.md)
+- [The start of a TypeScript feed failed after a brief refusal](bugs/feed/typescript-feed-start-times-out.md)
 - [The TypeScript feed never used an unlisted node](bugs/feed/typescript-feed-stays-on-listed-nodes.md)
 - [Withheld changes expired before they were deliverable](bugs/feed/withheld-changes-expire.md)
 - [A withheld commit exhausted the consumer's heap](bugs/feed/withheld-commit-exhausts-consumer-heap.md)
