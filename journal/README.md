@@ -298,6 +298,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Resizing made the directory depend on one zone](bugs/controller/directory-depends-on-zone.md)
 - [An emptied node without replicas never created one](bugs/controller/emptied-idle-node.md)
 - [Hot partitions were not isolated, or counted as cool](bugs/controller/hot-partition-not-isolated.md)
+- [`isolate` with rates succeeded although its move was refused](bugs/controller/isolate-ignores-refused-move.md)
 - [`isolate` was refused although suitable nodes existed](bugs/controller/isolate-refused.md)
 - [A shard's majority stayed in one zone](bugs/controller/majority-stays-in-zone.md)
 - [A new controller regarded a running node as dead](bugs/controller/missing-node-report.md)
@@ -305,6 +306,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`prepare-stop` never replaced an idle shard's replica on a failing disk](bugs/controller/prepare-stop-ignores-failing-disk.md)
 - [A refused move ended an operator's isolation](bugs/controller/refused-move-ends-isolation.md)
 - [`status` asked for running nodes to come back](bugs/controller/status-needs-running-nodes.md)
+- [A node that had not started made the directory depend on one zone](bugs/controller/unstarted-node-grows-directory.md)
 
 ### Deploy
 

@@ -130,11 +130,22 @@ final class IsolateCommand extends ClusterCommand {
     }
 
     private void isolateWithRates(AdminClient admin, List<PartitionRate> rates) throws IOException {
+        List<Long> earlierMoveIds =
+                streamRefusals(admin).map(MoveRefusal::moveId).toList();
         ClusterState state = admin.isolatePartitions(
                 new IsolatePartitions(rates, nodeCallsPerSecond, dryRun, force && !dryRun), waiting.getTimeout());
         if (dryRun) {
             getOutput().println("The nodes can carry the sale, also after a failure. Nothing was changed.");
             return;
+        }
+        // After a refusal, a partition stays isolated on its earlier dedicated shard.
+        List<MoveRefusal> refusals = streamRefusals(admin).toList();
+        for (PartitionRate rate : rates) {
+            long hash = Isolation.hashPartition(rate.partition());
+            Optional<String> reason = findNewRefusal(refusals.stream(), hash, earlierMoveIds);
+            if (reason.isPresent()) {
+                throw new IOException(describeRefusal(rate.partition(), state.getOwner(hash), reason.get()));
+            }
         }
         rates.forEach(rate -> printOwner(state, rate.partition()));
         new SaleAssessment(state).listProblems().forEach(problem -> getOutput().println("Warning: " + problem + "."));
@@ -160,17 +171,21 @@ final class IsolateCommand extends ClusterCommand {
                         && (state.isPartitionPlaced(hash)
                                 || (undo
                                         && state.getOwner(hash).outgoingMove() == null
-                                        && findNewRefusal(admin, hash, earlierMoveIds)
+                                        && findNewRefusal(streamRefusals(admin), hash, earlierMoveIds)
                                                 .isPresent())),
                 waiting.getTimeout());
         ShardRecord shard = finalState.getOwner(hash);
         if (shard.dedicated() == undo || (!undo && shard.isolations().size() > 1)) {
-            throw new IOException(findNewRefusal(admin, hash, earlierMoveIds)
-                    .map(reason -> partition + " stays on shard " + shard.shardId() + ", because " + reason)
+            throw new IOException(findNewRefusal(streamRefusals(admin), hash, earlierMoveIds)
+                    .map(reason -> describeRefusal(partition, shard, reason))
                     .orElse("the request for " + partition + " was cancelled by a node failure or by another"
                             + " command; repeat it"));
         }
         printOwner(finalState, partition);
+    }
+
+    private static String describeRefusal(String partition, ShardRecord owner, String reason) {
+        return partition + " stays on shard " + owner.shardId() + ", because " + reason;
     }
 
     private void printOwner(ClusterState state, String partition) {
@@ -182,9 +197,9 @@ final class IsolateCommand extends ClusterCommand {
     }
 
     /** Returns the reason for which a move of hash, other than those of earlierMoveIds, was refused. */
-    private static Optional<String> findNewRefusal(AdminClient admin, long hash, List<Long> earlierMoveIds) {
-        return streamRefusals(admin)
-                .filter(refusal -> refusal.range().containsHash(hash) && !earlierMoveIds.contains(refusal.moveId()))
+    private static Optional<String> findNewRefusal(Stream<MoveRefusal> refusals, long hash, List<Long> earlierMoveIds) {
+        return refusals.filter(
+                        refusal -> refusal.range().containsHash(hash) && !earlierMoveIds.contains(refusal.moveId()))
                 .map(MoveRefusal::reason)
                 .findFirst();
     }

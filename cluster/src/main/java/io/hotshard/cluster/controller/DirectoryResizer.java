@@ -31,7 +31,7 @@ final class DirectoryResizer {
         }
         List<Integer> dataNodeIds = new ArrayList<>(shard.getDataNodeIds());
         int replicaCount = countReplicas(state);
-        if (dataNodeIds.size() < replicaCount) {
+        if (dataNodeIds.size() < replicaCount && canGrow(view, state, shard, replicaCount)) {
             new NodeSelector(view, state)
                     .selectNode(shard, dataNodeIds, _ -> true)
                     .ifPresent(dataNodeIds::add);
@@ -42,17 +42,21 @@ final class DirectoryResizer {
         plan.putShard(shard.withDataNodes(dataNodeIds));
     }
 
+    /** Only live nodes get replicas, so growth must not count on another to keep the directory independent of a zone. */
+    private static boolean canGrow(ClusterView view, ClusterState state, ShardRecord shard, int replicaCount) {
+        int survivingCount = Placement.limitDirectoryReplicas(
+                replicaCount, listLiveNodes(view, state), NodeSelector.getReplicationFactor(state));
+        return shard.getDataNodeIds().size() != survivingCount;
+    }
+
     /** A copy is given up only while all are intact, and only to end the dependence on a zone. */
     private static boolean canShrink(ClusterView view, ClusterState state, ShardRecord shard, int replicaCount) {
-        List<NodeRecord> liveNodes = listGeneralNodes(state).stream()
-                .filter(node -> view.isLive(node.nodeId()))
-                .toList();
         return view.isHealthy(shard.shardId())
                 && shard.getDataNodeIds().stream().allMatch(view::isLive)
                 && new ZoneSpread(state, shard.getDataNodeIds())
                         .findCriticalZone()
                         .isPresent()
-                && ZoneSpread.canSurviveZoneLoss(replicaCount, liveNodes);
+                && ZoneSpread.canSurviveZoneLoss(replicaCount, listLiveNodes(view, state));
     }
 
     /** Returns the last follower of the zone with the most replicas. */
@@ -65,6 +69,12 @@ final class DirectoryResizer {
                 Comparator.<Integer>comparingInt(nodeId ->
                                 spread.getNodeCount(state.getNode(nodeId).zone()))
                         .thenComparing(nodeId -> nodeId != leaderNodeId));
+    }
+
+    private static List<NodeRecord> listLiveNodes(ClusterView view, ClusterState state) {
+        return listGeneralNodes(state).stream()
+                .filter(node -> view.isLive(node.nodeId()))
+                .toList();
     }
 
     private static List<NodeRecord> listGeneralNodes(ClusterState state) {

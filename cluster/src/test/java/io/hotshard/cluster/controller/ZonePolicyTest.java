@@ -193,6 +193,19 @@ final class ZonePolicyTest {
     }
 
     @Test
+    void keepsThreeDirectoryReplicasWhileTheNodeThatFiveNeedIsDown() {
+        PolicyModel model = createModel("abc", "");
+        List.of(3, 4).forEach(nodeId -> model.applyCommand(new Command.AddNode(createNode(nodeId, 'a', false))));
+        model.runFor(60);
+
+        model.deadNodeIds.add(5);
+        model.applyCommand(new Command.AddNode(createNode(5, 'b', false)));
+        model.runFor(60);
+
+        assertEquals(Optional.empty(), findCriticalZone(model, model.state.getShard(DirectoryShard.SHARD_ID)));
+    }
+
+    @Test
     void leavesCriticalZoneWhileAnotherNodeKeepsFailing() {
         PolicyModel model = createModel("abc".repeat(2), "a");
         int failingNodeId = model.state.getNodes().size() - 1;
