@@ -63,13 +63,14 @@ final class WatchedRead<T> {
         closeListener.accept(this);
     }
 
-    /** Searches from the newest watcher, since the oldest tend to close first. */
+    /** Discards the closed watchers that it visits, so that it takes constant amortized time. */
     boolean hasOpenWatcher() {
         for (List<Watcher<T>> watchers : List.of(newWatchers, awaitingWatchers, currentWatchers)) {
-            for (int index = watchers.size() - 1; index >= 0; index--) {
-                if (!watchers.get(index).isClosed()) {
+            while (!watchers.isEmpty()) {
+                if (!watchers.get(watchers.size() - 1).isClosed()) {
                     return true;
                 }
+                watchers.remove(watchers.size() - 1);
             }
         }
         return false;

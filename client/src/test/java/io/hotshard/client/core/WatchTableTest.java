@@ -3,6 +3,7 @@ package io.hotshard.client.core;
 import static io.hotshard.client.EchoApplication.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -78,6 +79,22 @@ class WatchTableTest {
         second.watch.close();
         watches.startDuePolls();
         assertEquals(Long.MAX_VALUE, watches.getNextPollNs());
+    }
+
+    /** Each close causes a search, so searches that visited the same closed watchers would take quadratic time. */
+    @Test
+    void discardsClosedWatchersThatItsSearchVisits() {
+        WatchedRead<Result<Message>> read = new WatchedRead<>(null, CALL, READ.getResultCodec(), 0, closedRead -> {});
+        Recorder first = new Recorder(100);
+        Recorder second = new Recorder(100);
+        read.addWatcher(first.watch);
+        read.addWatcher(second.watch);
+        second.watch.close();
+        assertTrue(read.hasOpenWatcher());
+
+        first.watch.close();
+        assertFalse(read.hasOpenWatcher());
+        assertFalse(read.hasNewWatchers());
     }
 
     @Test
