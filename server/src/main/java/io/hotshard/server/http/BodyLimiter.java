@@ -11,6 +11,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,11 +31,12 @@ final class BodyLimiter extends ChannelDuplexHandler {
     static final int MAX_LARGE_BODY_COUNT = MemoryBudget.MAX_LARGE_HTTP_BODY_COUNT;
     /** The other permits remain for calls. */
     static final int MAX_LARGE_OPERATOR_BODY_COUNT = MAX_LARGE_BODY_COUNT * 3 / 4;
-    /** Further permits that no call can take. The budget's slack covers them. */
+    /** Further permits that no application's token can take. The budget's slack covers them. */
     static final int RESERVED_OPERATOR_BODY_COUNT = 4;
 
     private final HttpRouter router;
     private @Nullable String authorization;
+    private HttpMethod method = HttpMethod.GET;
     private String uri = "";
     private long bodyBytes;
     private int partCount;
@@ -51,6 +53,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpRequest request) {
             authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+            method = request.method();
             uri = request.uri();
             bodyBytes = 0;
             partCount = 0;
@@ -96,7 +99,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
                 return;
             }
             boolean isCall = RequestClass.isCallUri(uri);
-            if (!isCall && !holdsPermit && !holdsReservedPermit) {
+            if (!isCall && !holdsPermit && !holdsReservedPermit && router.admitsOperator(method, uri, authorization)) {
                 holdsReservedPermit = router.getReservedBodyPermits().tryAcquire();
             }
             if (holdsReservedPermit) {

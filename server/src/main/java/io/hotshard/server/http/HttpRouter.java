@@ -283,6 +283,18 @@ public final class HttpRouter {
         }
     }
 
+    /** Returns whether method and uri have a route for operators that admits the token. Throws like {@link #requireAnyToken}. */
+    boolean admitsOperator(HttpMethod method, String uri, @Nullable String authorization) {
+        Scope scope = tokens.authenticateSecret(parseSecret(authorization)).scope();
+        return matchesPath(
+                uri,
+                path -> routes.stream()
+                        .anyMatch(route -> (route.access() == Access.ADMIN || route.access() == Access.EXPORT)
+                                && route.access().admitsScope(scope)
+                                && route.method().equals(method)
+                                && route.matchesPath(path)));
+    }
+
     private static String parseSecret(@Nullable String authorization) {
         if (authorization == null || !hasBearerPrefix(authorization)) {
             throw new HotshardException(

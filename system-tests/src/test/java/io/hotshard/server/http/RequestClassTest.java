@@ -225,6 +225,18 @@ final class RequestClassTest {
         assertTrue(operator.channel.isOpen());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"POST /v1/function/f", "GET /slow-admin", "GET /probe", "GET /%"})
+    void givesNoReservedBodyPermitToApplicationToken(String requestLine) {
+        String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 2);
+        String request = formatRequest(requestLine, body, "Authorization: Bearer " + HttpPeer.TOKEN);
+        createPeer().sendText(request.substring(0, request.length() - 1));
+
+        assertEquals(
+                BodyLimiter.RESERVED_OPERATOR_BODY_COUNT,
+                router.getReservedBodyPermits().availablePermits());
+    }
+
     private void countDecodedMessages(HttpPeer peer, Class<?> messageType) {
         String decoderName =
                 peer.channel.pipeline().context(HttpRequestDecoder.class).name();
