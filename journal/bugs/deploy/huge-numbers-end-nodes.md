@@ -7,7 +7,7 @@
 **Cause.** The JDK expands the number in one call, which nothing can interrupt.
 
 **Fix.** `OperandCheckInserter` puts a check before each superlinear operation of `BigDecimal` and `BigInteger`, their formatting included. It estimates the time from the
-operands, and fails the call at once above the CPU limit. A class initializer has the higher limit of the initialization. `Pattern.compile` refuses a literal of about 25,000 characters.
+operands, and fails the call at once above the CPU limit. A class initializer has the higher limit of the initialization. `Pattern.compile` refuses a repetitive literal of about 25,000 characters.
 A long `indexOf`, `contains` or `replace` first runs in steps, and `containsAll`, `removeAll` and `retainAll` get a list that counts steps.
 
 | Operation on JDK 25 | Measured | Estimate |

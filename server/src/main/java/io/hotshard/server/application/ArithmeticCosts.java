@@ -49,8 +49,8 @@ final class ArithmeticCosts {
         return estimateQuotientNs(2 * bitCount, bitCount);
     }
 
-    static double estimateParsingNs(double digitCount) {
-        return PARSE_NS_PER_DIGIT_PAIR * digitCount * digitCount;
+    static double estimateParsingNs(double validDigitCount, double digitCount) {
+        return PARSE_NS_PER_DIGIT_PAIR * validDigitCount * digitCount;
     }
 
     static double estimateGcdNs(double leftBits, double rightBits) {

@@ -2,7 +2,6 @@ package io.hotshard.server.application;
 
 import static io.hotshard.server.application.ArithmeticCosts.BITS_PER_DIGIT;
 import static io.hotshard.server.application.ArithmeticCosts.estimateFormattingNs;
-import static io.hotshard.server.application.ArithmeticCosts.estimateParsingNs;
 import static io.hotshard.server.application.ArithmeticCosts.estimatePowerNs;
 import static io.hotshard.server.application.ArithmeticCosts.estimateProductNs;
 import static io.hotshard.server.application.ArithmeticCosts.estimateQuotientNs;
@@ -12,6 +11,7 @@ import static io.hotshard.server.application.ExecutionGuard.checkEstimate;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.CharBuffer;
 
 /**
  * Refuses the operations of BigDecimal that would exceed the limits of a call. A short text such as 1e99999999 is enough for one,
@@ -27,7 +27,10 @@ public final class DecimalChecks {
 
     @Precedes(value = "<init>", allowsMoreArguments = true)
     public static void checkParsing(char[] text, int offset, int length) {
-        checkEstimate(estimateParsingNs(length));
+        // The JDK refuses an invalid range with its own exception.
+        if (length > IntegerChecks.MAX_UNCHECKED_TEXT_LENGTH && offset >= 0 && offset <= text.length - length) {
+            IntegerChecks.checkDigits(CharBuffer.wrap(text, offset, length), IntegerChecks.DECIMAL_RADIX);
+        }
     }
 
     @Precedes({"add", "subtract"})

@@ -14,7 +14,8 @@ public final class GuardedPatterns {
     private static final int MAX_LINEAR_PATTERN_LENGTH = 2;
 
     private static final String METACHARACTERS = "|()[.*+?{^$";
-    private static final double COMPILATION_NS_PER_CHARACTER_PAIR = 0.15;
+    private static final int MAX_UNCHECKED_LITERAL_LENGTH = 1000;
+    private static final double COMPILATION_NS_PER_STEP = 0.15;
 
     private GuardedPatterns() {}
 
@@ -58,29 +59,64 @@ public final class GuardedPatterns {
 
     /** The JDK's Boyer-Moore table takes quadratic time for a literal that repeats itself. */
     public static Pattern compile(String regex, int flags) {
-        double literalLength = (flags & Pattern.LITERAL) != 0 ? regex.length() : measureLongestLiteral(regex);
-        ExecutionGuard.checkEstimate(COMPILATION_NS_PER_CHARACTER_PAIR * literalLength * literalLength);
+        if (regex.length() > MAX_UNCHECKED_LITERAL_LENGTH) {
+            if ((flags & Pattern.LITERAL) != 0) {
+                checkLiteral(regex);
+            } else {
+                checkLiterals(regex);
+            }
+        }
         return Pattern.compile(regex, flags);
     }
 
-    private static int measureLongestLiteral(String regex) {
-        int maxLength = 0;
-        int length = 0;
+    private static void checkLiterals(String regex) {
+        StringBuilder literal = new StringBuilder();
         boolean isQuoted = false;
         for (int index = 0; index < regex.length(); index++) {
             char character = regex.charAt(index);
             if (regex.startsWith(isQuoted ? "\\E" : "\\Q", index)) {
                 isQuoted = !isQuoted;
                 index++;
-            } else if (!isQuoted && character == '\\') {
-                length++;
-                index++;
+            } else if (!isQuoted && character == '\\' && index + 1 < regex.length()) {
+                literal.append(regex.charAt(++index));
+            } else if (isQuoted || METACHARACTERS.indexOf(character) < 0) {
+                literal.append(character);
             } else {
-                length = isQuoted || METACHARACTERS.indexOf(character) < 0 ? length + 1 : 0;
+                checkLiteral(literal);
+                literal.setLength(0);
             }
-            maxLength = Math.max(maxLength, length);
         }
-        return maxLength;
+        checkLiteral(literal);
+    }
+
+    /**
+     * For each shift, the JDK compares the literal with itself from its end, and fills the table if all matches. The Z algorithm
+     * finds the lengths of those matches in linear time.
+     */
+    private static void checkLiteral(CharSequence literal) {
+        int length = literal.length();
+        if (length <= MAX_UNCHECKED_LITERAL_LENGTH) {
+            return;
+        }
+        ExecutionGuard.chargeArray(length, Integer.BYTES);
+        int[] matchLengths = new int[length];
+        long stepCount = 0;
+        int windowStart = 0;
+        int windowEnd = 0;
+        for (int shift = 1; shift < length; shift++) {
+            int matchLength = shift < windowEnd ? Math.min(windowEnd - shift, matchLengths[shift - windowStart]) : 0;
+            while (shift + matchLength < length
+                    && literal.charAt(length - 1 - matchLength) == literal.charAt(length - 1 - shift - matchLength)) {
+                matchLength++;
+            }
+            matchLengths[shift] = matchLength;
+            if (shift + matchLength > windowEnd) {
+                windowStart = shift;
+                windowEnd = shift + matchLength;
+            }
+            stepCount += shift + matchLength == length ? length : matchLength;
+        }
+        ExecutionGuard.checkEstimate(COMPILATION_NS_PER_STEP * stepCount);
     }
 
     public static Matcher matcher(Pattern pattern, CharSequence input) {

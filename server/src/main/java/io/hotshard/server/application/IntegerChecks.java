@@ -14,12 +14,39 @@ import java.util.Random;
 
 /** Refuses the operations of BigInteger that would exceed the limits of a call, since nothing can interrupt them. */
 public final class IntegerChecks {
+    static final int DECIMAL_RADIX = 10;
+    static final int MAX_UNCHECKED_TEXT_LENGTH = 1000;
+
     private IntegerChecks() {}
 
     /** It also precedes the constructors of BigDecimal. */
     @Precedes(value = "<init>", allowsMoreArguments = true)
     public static void checkParsing(String text) {
-        checkEstimate(estimateParsingNs(text.length()));
+        checkDigits(text, DECIMAL_RADIX);
+    }
+
+    @Precedes("<init>")
+    public static void checkParsing(String text, int radix) {
+        checkDigits(text, radix);
+    }
+
+    /** The JDK skips leading zeros, and makes one pass over the number for each group of digits before an invalid character. */
+    static void checkDigits(CharSequence text, int radix) {
+        if (text.length() <= MAX_UNCHECKED_TEXT_LENGTH) {
+            return;
+        }
+        int startIndex = 0;
+        while (startIndex < text.length() && "+-0.".indexOf(text.charAt(startIndex)) >= 0) {
+            startIndex++;
+        }
+        int endIndex = startIndex;
+        while (endIndex < text.length()
+                && (text.charAt(endIndex) == '.' || Character.digit(text.charAt(endIndex), radix) >= 0)) {
+            endIndex++;
+        }
+        double decimalDigitsPerDigit = Math.log10(radix);
+        checkEstimate(estimateParsingNs(
+                (endIndex - startIndex) * decimalDigitsPerDigit, (text.length() - startIndex) * decimalDigitsPerDigit));
     }
 
     @Precedes("<init>")

@@ -150,7 +150,7 @@ final class ThreadBudget {
         }
     }
 
-    /** For an initializer that throws, {@link #endExecution} calls it. */
+    /** If a stack overflow prevents the initializer's own call, {@link #endExecution} calls it. */
     void endClassInitializer() {
         if (initializerDepth > 0 && --initializerDepth == 0) {
             limits = outerLimits;
@@ -178,8 +178,8 @@ final class ThreadBudget {
     /** The estimate does not depend on the JIT, so its error is no timeout that a retry could avoid. */
     void checkEstimate(double estimatedNs) {
         if (estimatedNs > TimeUnit.MILLISECONDS.toNanos(limits.hardCpuMs())) {
-            throw new ResourceLimitError(
-                    "an operation on a huge number would use more than " + limits.hardCpuMs() + " ms of CPU time");
+            throw new ResourceLimitError("an operation on a huge number or pattern would use more than "
+                    + limits.hardCpuMs() + " ms of CPU time");
         }
         countStep();
     }

@@ -111,6 +111,11 @@ final class JdkLoopTest {
                 "new BigDecimal(\"7\".repeat(3_000_000));",
                 "new BigDecimal(\"7\".repeat(3_000_000).toCharArray(), 0, 3_000_000, MathContext.DECIMAL64);",
                 "Optional.of(\"7\".repeat(3_000_000)).map(BigInteger::new);",
+                "new BigInteger(\"z\".repeat(3_000_000), 36);",
+                "new BigInteger(\"-\" + \"7\".repeat(3_000_000) + 'x');",
+                "new BigDecimal(\"0.\" + \"7\".repeat(3_000_000));",
+                "Pattern.compile(\"ab\".repeat(499_999), Pattern.LITERAL);",
+                "Pattern.compile(\"b\" + \"a\".repeat(999_999) + \".*\");",
                 "BigInteger.ONE.shiftLeft(30_000).nextProbablePrime();",
                 "BigInteger.probablePrime(30_000, new Random(1));",
                 "createOnes(200_003).isProbablePrime(10);",
@@ -131,6 +136,26 @@ final class JdkLoopTest {
             })
     void endsLongCall(String statements) throws IOException {
         interruptsLoop(statements);
+    }
+
+    /** The lengths would exceed the limit of an initialization if the estimates ignored the content or the radix. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "try { new BigDecimal(\"x\".repeat(999_999)); } catch (NumberFormatException e) {}",
+                "try { new BigDecimal(new char[999_999]); } catch (NumberFormatException e) {}",
+                "try { new BigDecimal(new char[1], 0, 999_999); } catch (NumberFormatException e) {}",
+                "checkEqual(BigInteger.ONE, new BigInteger(\"0\".repeat(999_999) + 1));",
+                "checkEqual(660_000, new BigInteger(\"1\".repeat(660_000), 2).bitCount());",
+                "Pattern.compile(Pattern.quote(IntStream.range(0, 60_000).boxed().toList().toString()));"
+            })
+    void permitsCheapOperationOnLongText(String statements) throws IOException {
+        Catalog catalog = JAR.addFunction("run", statements).loadCatalog(directory);
+
+        assertEquals(
+                Result.ok(),
+                ExecutionGuard.runInitialization(
+                        getClass().getClassLoader(), () -> executeBody(catalog, catalog.findFunction("run"))));
     }
 
     @Test
