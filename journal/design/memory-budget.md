@@ -74,7 +74,7 @@ of a pool together exceed its shared half by one unit. [Deletions](../bugs/repli
 
 - A lease counts an entry once, but its holder briefly has two or three copies. All six uses at once can exceed a heap of 512 MiB.
 - Each account can exceed its part by one unit of work. For a move, that is a chunk of up to 16 MiB.
-- An application's static data ([up to a third of the heap](../bugs/memory/static-data-halts-node.md)) and expanded jar, the spare buffers of leaders that are never idle, and the warm-up's scratch nodes use the collector's reserve.
+- An application's static data ([which is unbounded](../bugs/memory/static-data-halts-node.md)) and expanded jar, the spare buffers of leaders that are never idle, and the warm-up's scratch nodes use the collector's reserve.
 - Up to 1 MiB for each peer that is being dialed is on the heap, but charged to the socket pool. The partial frames of peers are not charged.
 - The least socket pools and the 64 HTTP bodies exceed what the other limits leave if the kernel reports less than 8 GiB: by 63 MiB with 7.6 GiB, and by at most 80.
 

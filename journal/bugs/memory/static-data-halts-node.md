@@ -6,14 +6,21 @@
 
 **Cause.** Nothing measured or bounded static data.
 
-**Fix.** `StaticDataLimit` watches the old generation. Above a third of the heap, it estimates by how much each static field of the jar has grown since the load.
-If the sum exceeds a third of the heap, and a full collection confirms that as much is live, the reads of the large fields throw. Other functions continue.
+**Not fixed.** Nothing bounds it, as in 0.4.0. A restart frees the data.
+
+**An attempt that failed.** Commit d15d5f35 estimated each static field's growth from samples. Once the sum exceeded a third of the heap, inserted checks failed the reads of the large fields.
+A model's independent test of limits then found these faults:
+
+| Script in `reproductions/found/limits` | Evidence |
+|---|---|
+| `small-static-table-is-refused` | A table of 3 MB was estimated at 1 GB, and refused until a restart. |
+| `constants-with-shared-data-delay-load` | 1,000 constants that share one table took a deploy from 4 s to about a minute. |
+| `refused-field-slows-other-static-reads` | After one refusal, 20 of 20 calls that read another field exceeded their CPU time. |
+| `cache-in-enum-singleton-exhausts-heap` | The cache still filled the heap. |
+
+The estimator also ran an application's code during the load and on another thread, through wrappers such as `Collections.unmodifiableList`.
+Refusing legal applications is worse than the bug, so the limit was removed. Another attempt needs an exact measurement that runs no code of the application.
 Loading the classes again would free the data, but a node holds its configured application in many places, and parked calls hold its records.
 
-**Cost.** One volatile read before each read of a static field, except for enum constants and the API's types. One full collection at the limit. A bounded cache that fills
-more than a third of the heap after the load now needs a larger heap.
-
-**Not fixed.** The data stays until a deploy or a restart; that of the configured jar until a restart. The estimate samples containers, and misses a `ThreadLocal`, a chain of more
-than 100 of the application's objects, and classes that only reflection reaches. Only the function's own reads of a field are checked, not those through an alias.
-
-**Test.** `StaticDataLimitTest`.
+**Tests.** `StaticDataTest` is expected to fail, as are the scripts `known-j9-static-data-halts-node` and `cache-in-enum-singleton-exhausts-heap`.
+`LoadedApplicationTest.callsNoMethodOfStaticDataDuringLoad` failed with the limit.

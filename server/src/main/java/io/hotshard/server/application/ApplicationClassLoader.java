@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Enumeration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,6 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
 
     private static final int MAJOR_VERSION_OFFSET = 6;
 
-    private final StaticFields staticFields = new StaticFields();
     private final Map<String, byte[]> entriesByName;
     private final Attributes manifest;
     private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
@@ -60,10 +60,6 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         }
         this.callGraph = new CallGraph(reachableClassFilesByName.values());
         this.callbacks = new Callbacks(reachableClassFilesByName.values());
-    }
-
-    StaticFields getStaticFields() {
-        return staticFields;
     }
 
     Set<String> getReachableClassNames() {
@@ -102,10 +98,10 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
         }
         byte[] instrumented;
         try {
-            instrumented = instrumentClass(classFile, true);
+            instrumented = instrumentClass(classFile, true, Set.of());
         } catch (MethodTooLargeException | ClassTooLargeException _) {
             // A jar that is deployed must keep loading.
-            instrumented = instrumentClass(classFile, false);
+            instrumented = instrumentClassWithoutChecks(classFile);
         }
         definePackageOf(name);
         return defineClass(name, instrumented, 0, instrumented.length);
@@ -130,7 +126,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     @Override
     public byte @Nullable [] findRewrittenClassFile(String className) {
         byte[] classFile = findClassFile(className);
-        return classFile == null ? null : instrumentClass(classFile, false);
+        return classFile == null ? null : instrumentClassWithoutChecks(classFile);
     }
 
     private byte @Nullable [] findClassFile(String className) {
@@ -139,21 +135,30 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 : entriesByName.get(className.replace('.', '/') + ".class");
     }
 
-    /** It excludes the constants of enums, which hot code reads often. */
-    private boolean canHoldStaticData(String internalName, String descriptor) {
-        byte[] classFile = findClassFile(internalName.replace('/', '.'));
-        return classFile != null
-                && !(descriptor.equals("L" + internalName + ";")
-                        && (new ClassReader(classFile).getAccess() & Opcodes.ACC_ENUM) != 0);
+    /** A method that is still too large, such as one with many array literals, also omits the charges of its own arrays. */
+    private byte[] instrumentClassWithoutChecks(byte[] classFile) {
+        Set<String> unchargedMethods = new HashSet<>();
+        while (true) {
+            try {
+                return instrumentClass(classFile, false, unchargedMethods);
+            } catch (MethodTooLargeException e) {
+                if (!unchargedMethods.add(e.getMethodName() + e.getDescriptor())) {
+                    throw e;
+                }
+            }
+        }
     }
 
-    /** addsChecks selects the checks of operands and static fields, and the limits of class initializers. */
-    private byte[] instrumentClass(byte[] classFile, boolean addsChecks) {
+    /**
+     * addsChecks selects the checks of operands, and the limits of class initializers. Each of unchargedMethods is a name
+     * followed by a descriptor.
+     */
+    private byte[] instrumentClass(byte[] classFile, boolean addsChecks, Set<String> unchargedMethods) {
         ClassReader reader = new ClassReader(classFile);
         ClassWriter writer = new ClassWriter(0);
         // It lacks the methods of MethodReferenceRewriter, whose only local variables are their parameters.
         Map<String, Integer> maxLocalsByMethod = OperandCheckInserter.readMaxLocals(reader);
-        boolean hasClassConstants = reader.readUnsignedShort(MAJOR_VERSION_OFFSET) >= Opcodes.V1_5;
+        boolean hasStackMap = reader.readUnsignedShort(MAJOR_VERSION_OFFSET) >= Opcodes.V1_6;
         ClassVisitor instrumenter = new ClassVisitor(Opcodes.ASM9, writer) {
             @Override
             public MethodVisitor visitMethod(
@@ -164,16 +169,15 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
                 MethodVisitor output =
                         new SelectorRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
-                boolean isClassInitializer = name.equals("<clinit>");
+                if (addsChecks && name.equals("<clinit>")) {
+                    output = new InitializerLimitInserter(hasStackMap, output);
+                }
                 output = new GuardInserter(
                         countsEntries,
-                        addsChecks && isClassInitializer,
+                        !unchargedMethods.contains(name + descriptor),
                         new ServiceLoaderRewriter(reader.getClassName(), output));
                 if (!addsChecks) {
                     return output;
-                }
-                if (hasClassConstants && !isClassInitializer) {
-                    output = new StaticFieldCheckInserter(ApplicationClassLoader.this::canHoldStaticData, output);
                 }
                 return new OperandCheckInserter(
                         maxLocalsByMethod.getOrDefault(

@@ -28,32 +28,21 @@ final class GuardInserter extends MethodVisitor {
             ".*\\.(iterate|generate|ints|longs|doubles|datesUntil)\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;");
 
     private final boolean countsEntries;
-    private final boolean isClassInitializer;
+    private final boolean chargesNewArrays;
     private final Set<Label> visitedLabels = new HashSet<>();
 
-    GuardInserter(boolean countsEntries, boolean isClassInitializer, MethodVisitor output) {
+    GuardInserter(boolean countsEntries, boolean chargesNewArrays, MethodVisitor output) {
         super(Opcodes.ASM9, output);
-        this.isClassInitializer = isClassInitializer;
+        this.chargesNewArrays = chargesNewArrays;
         this.countsEntries = countsEntries;
     }
 
     @Override
     public void visitCode() {
         super.visitCode();
-        if (isClassInitializer) {
-            emitGuardCall("beginClassInitializer", "()V");
-        }
         if (countsEntries) {
             emitGuardCall("countStep", "()V");
         }
-    }
-
-    @Override
-    public void visitInsn(int opcode) {
-        if (isClassInitializer && opcode == Opcodes.RETURN) {
-            emitGuardCall("endClassInitializer", "()V");
-        }
-        super.visitInsn(opcode);
     }
 
     @Override
@@ -82,7 +71,7 @@ final class GuardInserter extends MethodVisitor {
 
     @Override
     public void visitIntInsn(int opcode, int operand) {
-        if (opcode == Opcodes.NEWARRAY) {
+        if (chargesNewArrays && opcode == Opcodes.NEWARRAY) {
             // The two low bits of an array type code are the binary logarithm of the element size, booleans included.
             chargeArray(1 << (operand & 3));
         }
@@ -91,7 +80,7 @@ final class GuardInserter extends MethodVisitor {
 
     @Override
     public void visitTypeInsn(int opcode, String type) {
-        if (opcode == Opcodes.ANEWARRAY) {
+        if (chargesNewArrays && opcode == Opcodes.ANEWARRAY) {
             chargeArray(REFERENCE_BYTES);
         }
         super.visitTypeInsn(opcode, type);
@@ -150,7 +139,7 @@ final class GuardInserter extends MethodVisitor {
     }
 
     /** typeCode is the first character of the element type's descriptor. */
-    static int getElementBytes(char typeCode) {
+    private static int getElementBytes(char typeCode) {
         return switch (typeCode) {
             case 'Z', 'B' -> Byte.BYTES;
             case 'C', 'S' -> Short.BYTES;

@@ -8,10 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +59,11 @@ public record LoadedApplication(Application application, Catalog catalog) {
     private static LoadedApplication loadEntries(Map<String, byte[]> entriesByName, long version) {
         String className = findApplicationClassName(entriesByName);
         ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
-        List<Class<?>> classes = new ArrayList<>();
-        LoadedApplication loaded = ExecutionGuard.runInitialization(loader, () -> {
+        return ExecutionGuard.runInitialization(loader, () -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
                 for (String name : loader.getReachableClassNames()) {
-                    initializeClass(name, loader, name.equals(className)).ifPresent(classes::add);
+                    initializeClass(name, loader, name.equals(className));
                 }
                 Application application = loader.loadClass(className)
                         .asSubclass(Application.class)
@@ -83,21 +80,17 @@ public record LoadedApplication(Application application, Catalog catalog) {
                 throw failure;
             }
         });
-        loader.getStaticFields().addClasses(classes);
-        StaticDataLimit.watchFields(loader.getStaticFields());
-        return loaded;
     }
 
     /** A class that needs a missing one fails when a call uses it, as on any JVM. {@link #checkLibraries} reports it. */
-    private static Optional<Class<?>> initializeClass(String name, ClassLoader loader, boolean isRequired)
+    private static void initializeClass(String name, ClassLoader loader, boolean isRequired)
             throws ClassNotFoundException {
         try {
-            return Optional.of(Class.forName(name, true, loader));
+            Class.forName(name, true, loader);
         } catch (NoClassDefFoundError e) {
             if (isRequired) {
                 throw e;
             }
-            return Optional.empty();
         }
     }
 

@@ -86,6 +86,54 @@ final class LoadedApplicationTest {
     }
 
     @Test
+    void restoresLimitsOfCallAfterFailedClassInitializer() throws IOException {
+        Catalog catalog = CounterJar.BASE
+                .replaceCode("public final class Counters", """
+                        class Plugin {
+                            static int version;
+                            static {
+                                try { Integer.parseInt("caught"); } catch (NumberFormatException e) { version = 1; }
+                                if (version == 1) throw new IllegalStateException();
+                            }
+                        }
+                        public final class Counters""")
+                .addFunction("run", """
+                        try { Class.forName("Plugin"); } catch (ClassNotFoundException | ExceptionInInitializerError e) {}
+                        byte[] bytes = new byte[129 << 20];""")
+                .loadCatalog(directory);
+
+        assertThrows(ResourceLimitError.class, () -> execute(catalog, "run", () -> {}));
+    }
+
+    @Test
+    void callsNoMethodOfStaticDataDuringLoad() throws IOException {
+        assertRunsFunction(CounterJar.BASE
+                .replaceCode("public enum Color", """
+                        static int accessCount;
+                        static final List<String> NAMES = Collections.unmodifiableList(new AbstractList<String>() {
+                            public int size() { accessCount++; return 1; }
+                            public String get(int index) { accessCount++; return "name"; }
+                        });
+                        public enum Color""")
+                .addFunction("run", "if (accessCount != 0) throw new IllegalStateException();"));
+    }
+
+    @Test
+    void loadsMethodThatHasNoRoomForOperandChecks() throws IOException {
+        assertRunsFunction(CounterJar.BASE.addFunction(
+                "run", "var number = java.math.BigInteger.ONE;" + "number.multiply(number);".repeat(7000)));
+    }
+
+    @Test
+    void loadsMethodThatHasNoRoomForArrayCharges() throws IOException {
+        assertRunsFunction(CounterJar.BASE
+                .replaceCode(
+                        "public enum Color",
+                        "static final int[][] ROWS = {" + "{1},".repeat(4500) + "}; public enum Color")
+                .addFunction("run", "if (ROWS[4499][0] != 1) throw new IllegalStateException();"));
+    }
+
+    @Test
     void letsAMethodNamedGenerateReturnNull() throws IOException {
         Catalog catalog = CounterJar.BASE
                 .replaceCode(
@@ -180,6 +228,14 @@ final class LoadedApplicationTest {
         Catalog catalog =
                 CounterJar.BASE.addFunction("count", "recurse(15, 2);").loadCatalog(directory);
         assertEquals(Result.ok(), execute(catalog, "count", () -> LockSupport.parkNanos(400_000_000)));
+    }
+
+    private void assertRunsFunction(CounterJar jar) throws IOException {
+        Catalog catalog = jar.loadCatalog(directory);
+        assertEquals(
+                Result.ok(),
+                ExecutionGuard.runInitialization(
+                        getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
     }
 
     private void assertRefused(CounterJar jar, String expectedText) {
