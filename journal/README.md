@@ -168,6 +168,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Access
 
 - [`import` and `delete-partition` logged no token name](bugs/access/actions-without-token-name.md)
+- [An application's token took the operators' body permits](bugs/access/application-token-takes-reserved-permits.md)
 - [A restored node opened a backup session for a revoked token](bugs/access/backup-session-without-leader.md)
 - [`maxClientConnections` refused operators and nodes on the binary port](bugs/access/client-limit-refuses-operators.md)
 - [The next owner of a removed node's address could test guesses of the node secret](bugs/access/guessable-secret-proof.md)
@@ -315,12 +316,15 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [No node got the application once the initial nodes were replaced](bugs/deploy/application-after-node-replacement.md)
 - [A function that printed hung its nodes behind a stalled log collector](bugs/deploy/application-output-hangs-nodes.md)
 - [An application's output corrupted an export](bugs/deploy/application-output-in-export.md)
+- [A jar with many array literals could not be deployed](bugs/deploy/array-literals-prevent-deploy.md)
 - [One regular expression ended all three replicas](bugs/deploy/blocking-call-ends-nodes.md)
 - [The limits of a call broke a class initializer](bugs/deploy/call-limits-break-class-initializer.md)
+- [Cheap operations on long texts were refused](bugs/deploy/cheap-operations-are-refused.md)
 - [A record with a component named like its codec failed to load](bugs/deploy/codec-name-collision.md)
 - [`deploy` refused a valid jar, and a repeated `restore` left HTTP on the wrong application](bugs/deploy/deploy-refuses-valid-jar.md)
 - [`deploy` succeeded while a shard ran the replaced code](bugs/deploy/deploy-succeeds-before-shards-switch.md)
 - [An ended quarantine applied again after the next deploy](bugs/deploy/ended-quarantine-returns.md)
+- [A failed class initializer lifted the limits of its call](bugs/deploy/failed-initializer-lifts-call-limits.md)
 - [The upgrade from b3c411d could forget a version, and a retry executed twice](bugs/deploy/first-release-versions-missed.md)
 - [A node that had missed a deploy refused valid calls](bugs/deploy/front-end-misses-deploy.md)
 - [A node that had missed a deploy omitted appended result fields](bugs/deploy/front-end-omits-result-fields.md)
@@ -429,6 +433,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Memory
 
+- [Closing many watches of one read blocked the Java client](bugs/memory/closing-watches-blocks-client.md)
 - [Scattered deletions of small rows freed no row memory](bugs/memory/deletions-free-no-row-memory.md)
 - [Encoders checked their limits only afterwards](bugs/memory/encoding-ignores-limits.md)
 - [One `exportPartitions` ended two of three nodes](bugs/memory/export-exhausts-heap.md)
