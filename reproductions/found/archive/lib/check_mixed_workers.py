@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: check_mixed_workers.py RELEASE OLD_RELEASE SEED DURATION_S. Archives a cluster of OLD_RELEASE with two slices, whose active and standby
+"""Usage: check_mixed_workers.py RELEASE RELEASE_0_4_0 SEED DURATION_S. Archives a cluster of RELEASE_0_4_0 with two slices, whose active and standby
 workers change releases, amid crashes, pauses, moves and damage. Then checks the ends and random times of all restorable intervals."""
 
 import concurrent.futures, glob

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: check_upgrade.py RELEASE OLD_RELEASE MODE. Restores across releases, and after a raised retention."""
+"""Usage: check_upgrade.py RELEASE RELEASE_0_4_0 MODE. Restores across releases, and after a raised retention."""
 
 import harness, bank
 from harness import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: check_upgrade_and_restore.py RELEASE OLD_RELEASE SEED. Upgrades, rolls back and finalizes a cluster under load and faults, with
+"""Usage: check_upgrade_and_restore.py RELEASE RELEASE_0_4_0 SEED. Upgrades, rolls back and finalizes a cluster under load and faults, with
 deploys, pauses, backups and a sliced S3 archive. Then checks cuts, and an interrupted, sliced restore."""
 
 import os, sys
