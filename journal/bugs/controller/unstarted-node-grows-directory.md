@@ -4,6 +4,6 @@
 
 **Cause.** The number of replicas counted every registered node, but only live ones get replicas.
 
-**Fix.** A directory of three grows only if the same rule also allows that for the live nodes.
+**Fix.** A directory of three grows only if five replicas on live nodes can survive the loss of a zone, or three never could. The first version still grew while a whole zone was down.
 
 **Test.** `ZonePolicyTest.keepsThreeDirectoryReplicasWhileTheNodeThatFiveNeedIsDown`.

@@ -44,9 +44,10 @@ final class DirectoryResizer {
 
     /** Only live nodes get replicas, so growth must not count on another to keep the directory independent of a zone. */
     private static boolean canGrow(ClusterView view, ClusterState state, ShardRecord shard, int replicaCount) {
-        int survivingCount = Placement.limitDirectoryReplicas(
-                replicaCount, listLiveNodes(view, state), NodeSelector.getReplicationFactor(state));
-        return shard.getDataNodeIds().size() != survivingCount;
+        return shard.getDataNodeIds().size() != ZoneSpread.MIN_ZONE_COUNT
+                || NodeSelector.getReplicationFactor(state) >= replicaCount
+                || !ZoneSpread.canSurviveZoneLoss(ZoneSpread.MIN_ZONE_COUNT, listGeneralNodes(state))
+                || ZoneSpread.canSurviveZoneLoss(replicaCount, listLiveNodes(view, state));
     }
 
     /** A copy is given up only while all are intact, and only to end the dependence on a zone. */

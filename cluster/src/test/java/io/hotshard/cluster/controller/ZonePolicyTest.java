@@ -201,6 +201,10 @@ final class ZonePolicyTest {
         model.deadNodeIds.add(5);
         model.applyCommand(new Command.AddNode(createNode(5, 'b', false)));
         model.runFor(60);
+        model.deadNodeIds.add(2);
+        model.runFor(60);
+        model.deadNodeIds.remove(Integer.valueOf(2));
+        model.runFor(120);
 
         assertEquals(Optional.empty(), findCriticalZone(model, model.state.getShard(DirectoryShard.SHARD_ID)));
     }

@@ -1,7 +1,9 @@
 package io.hotshard.server.node;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides when the refusals of peers prove that another process is this node. One refusal does not, because that peer
@@ -15,10 +17,10 @@ final class DuplicateDetector {
     static final long STORED_DATA_TIMEOUT_NS = 10 * REFUSAL_TIMEOUT_NS;
 
     private final Map<Integer, Long> refusalTimesNsByNodeId = new HashMap<>();
+    private final Set<Integer> acceptingNodeIds = new HashSet<>();
     private int peerCount = Integer.MAX_VALUE;
     private boolean hasStoredData = true;
     private boolean hasSoleReplica;
-    private boolean wasAccepted;
     private long firstRefusalNs = Long.MAX_VALUE;
 
     /** value is the number of peers to which the node stays connected. */
@@ -36,18 +38,25 @@ final class DuplicateDetector {
     }
 
     void recordAcceptance(int peerNodeId) {
-        wasAccepted = true;
+        hasStoredData = true;
+        acceptingNodeIds.add(peerNodeId);
         refusalTimesNsByNodeId.remove(peerNodeId);
+        firstRefusalNs = Long.MAX_VALUE;
     }
 
-    /** Returns whether this process must stop. A minority suffices if it has a sole replica, or if no peer ever accepts it. */
+    void recordFailedDial(int peerNodeId) {
+        acceptingNodeIds.remove(peerNodeId);
+    }
+
+    /** Returns whether this process must stop. A minority suffices if it has a sole replica, or if no peer accepts it for a while. */
     boolean recordRefusal(int peerNodeId, long nowNs) {
-        firstRefusalNs = Math.min(firstRefusalNs, nowNs);
+        acceptingNodeIds.remove(peerNodeId);
+        firstRefusalNs = acceptingNodeIds.isEmpty() ? Math.min(firstRefusalNs, nowNs) : Long.MAX_VALUE;
         refusalTimesNsByNodeId.put(peerNodeId, nowNs);
         refusalTimesNsByNodeId.values().removeIf(timeNs -> nowNs - timeNs >= REFUSAL_TIMEOUT_NS);
         return hasSoleReplica
                 || refusalTimesNsByNodeId.size() > peerCount / 2
-                || (!wasAccepted
+                || (acceptingNodeIds.isEmpty()
                         && nowNs - firstRefusalNs >= (hasStoredData ? STORED_DATA_TIMEOUT_NS : REFUSAL_TIMEOUT_NS));
     }
 }

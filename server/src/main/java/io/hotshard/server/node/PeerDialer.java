@@ -73,8 +73,9 @@ final class PeerDialer {
     void dialPeer(NodeRecord peer, Callbacks callbacks) {
         NodeAddress address = NodeAddress.parseAddress(peer.address());
         BiConsumer<Connection, Hello> onAccepted = (_, _) -> duplicateDetector.recordAcceptance(peer.nodeId());
+        Consumer<String> onFailed = _ -> duplicateDetector.recordFailedDial(peer.nodeId());
         Callbacks recordingCallbacks =
-                new Callbacks(onAccepted.andThen(callbacks.onConnected()), callbacks.onFailure());
+                new Callbacks(onAccepted.andThen(callbacks.onConnected()), onFailed.andThen(callbacks.onFailure()));
         Runnable dialTask = () -> startDial(createDial(peer.nodeId(), address, false, recordingCallbacks));
         if (peer.isRemoved()) {
             proveSecret(peer.nodeId(), address, _ -> dialTask.run(), callbacks.onFailure());

@@ -40,6 +40,19 @@ final class DuplicateDetectorTest {
     }
 
     @Test
+    void stopsNodeOnceNoPeerAcceptsItAnyMore() {
+        long timeoutNs = DuplicateDetector.STORED_DATA_TIMEOUT_NS;
+        detector.recordAcceptance(1);
+        detector.recordAcceptance(2);
+        assertFalse(detector.recordRefusal(1, 0));
+        assertFalse(detector.recordRefusal(1, timeoutNs));
+
+        detector.recordFailedDial(2);
+        assertFalse(detector.recordRefusal(1, 2 * timeoutNs));
+        assertTrue(detector.recordRefusal(1, 3 * timeoutNs));
+    }
+
+    @Test
     void stopsEmptyNodeThatNoPeerAccepts() {
         detector.setHasStoredData(false);
         assertFalse(detector.recordRefusal(1, 0));
