@@ -225,6 +225,30 @@ final class ChangingRowKeyTest {
         assertCommitsBesideScheduledCalls(KeySource.HOME_COUNTER_AS_PARTITION);
     }
 
+    /** A step of the clocks makes the scheduled calls late, while each remote call holds the lock in turn. */
+    @Test
+    void completesLateScheduledCallsBesideStreamOfLockHolders() {
+        KeySource keySource = KeySource.HOME_COUNTER_AS_PARTITION;
+        runSetup(() -> requests.executeRequest(APPEND_EACH_MS, createLocalOrder(keySource)));
+        for (int index = 0; index < 100; index++) {
+            var _ = submitCall(APPEND, createRemoteOrder(index % REMOTE_CALL_COUNT, keySource));
+        }
+        cluster.runFor(300);
+        long endMs = cluster.getEvents().getWallTimeMs() + LOAD_DURATION_MS + 500;
+        cluster.getNodes().forEach(node -> node.setWallOffsetMs(LOAD_DURATION_MS));
+        cluster.runFor(3 * LOAD_DURATION_MS);
+
+        List<Entry> entries = requests.exportTable(ENTRIES);
+        assertTrue(entries.stream().anyMatch(entry -> entry.timeMs() > endMs), "the remote calls ended too early");
+        assertEquals(
+                LOAD_DURATION_MS,
+                entries.stream()
+                        .filter(entry -> entry.timeMs() <= endMs
+                                && cluster.getDirectory().findShardId(PARTITION.hashPartition(entry.userId()))
+                                        == Scenario.HOME)
+                        .count());
+    }
+
     private void assertCommitsBesideScheduledCalls(KeySource keySource) {
         runSetup(() -> requests.executeRequest(APPEND_EACH_MS, createLocalOrder(keySource)));
 

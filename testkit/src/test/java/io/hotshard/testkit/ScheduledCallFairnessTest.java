@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** One partition's scheduled calls do not delay those of another. All times are simulated. */
 final class ScheduledCallFairnessTest {
@@ -112,6 +114,35 @@ final class ScheduledCallFairnessTest {
         cluster.runFor(1_200);
 
         assertRanOnTime(job);
+    }
+
+    @Test
+    void startsStreamOfClientCallsOnTimeBesideLargeBacklog() {
+        assertStartsStreamOnTime(new Job(jobIds[0], 15_000, 500, 100));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a client's call that is due within 20 ms of a small backlog waits for it",
+            withExceptions = AssertionFailedError.class)
+    void startsStreamOfClientCallsOnTimeBesideFewSlowCalls() {
+        assertStartsStreamOnTime(new Job(jobIds[0], 100, 500, 5_000));
+    }
+
+    /** A client's calls are due every 10 ms, before and after the calls of backlog. */
+    private void assertStartsStreamOnTime(Job backlog) {
+        List<Job> jobs = IntStream.range(0, 150)
+                .mapToObj(index -> new Job(backlog.id(), 1, 200 + 10L * index, 0))
+                .toList();
+        jobs.stream()
+                .map(job -> requests.submitCall(scheduleSteps, job, requests.createRequestId(scheduleSteps)))
+                .toList()
+                .forEach(call -> call.get().requireResult());
+        requests.executeRequest(startBacklog, backlog);
+        cluster.runFor(12_000);
+
+        assertRanOnceInOrder(backlog);
+        jobs.forEach(this::assertRanOnTime);
     }
 
     @Test

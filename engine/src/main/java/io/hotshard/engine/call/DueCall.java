@@ -28,8 +28,11 @@ public final class DueCall extends TransactionCall {
     /** Whether an earlier attempt under this leader has ended without a result. */
     public boolean isRetry;
 
-    /** Whether the partition lock has delayed the start, and so must not delay the first execution. */
-    public boolean hasWaitedForLock;
+    /**
+     * Whether the first execution ignores the partition lock, because the lock has delayed the start already, or because
+     * the wait would suspend a queue that other partitions share.
+     */
+    public boolean isLockExempt;
 
     /** Identifies the share of the heap that the call uses while it is parked. */
     public int shareId;

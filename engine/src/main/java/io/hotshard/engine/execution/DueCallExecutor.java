@@ -159,7 +159,7 @@ final class DueCallExecutor {
 
     /** Returns whether call, whose execution has just succeeded, must wait because another call holds the partition lock. */
     private boolean tryWaitForLock(DueCall call) {
-        CallGate gate = call.hasWaitedForLock && !call.hasWaited() ? null : starvingCalls.findLockGate(call);
+        CallGate gate = call.isLockExempt && !call.hasWaited() ? null : starvingCalls.findLockGate(call);
         if (gate == null) {
             return false;
         }

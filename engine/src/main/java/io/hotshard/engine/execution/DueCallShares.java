@@ -2,6 +2,7 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.engine.call.DueCall;
 import java.util.stream.IntStream;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -12,8 +13,10 @@ final class DueCallShares {
     private static final int MAX_BYTES = 16 * 1024 * 1024;
     /** A share below this size admits a call even if the heap has no capacity. */
     private static final int MIN_SHARE_BYTES = 16 * 1024;
-    /** Calls that await several shards use one of these shares, since they must not fill that of an available shard. */
-    private static final int COMBINED_SHARE_COUNT = 61;
+    /** Bounds the sum of the minimum sizes. While this many shares are in use, further sets of shards have a common one. */
+    private static final int MAX_SHARE_COUNT = 256;
+
+    private static final int OVERFLOW_SHARE_ID = Integer.MIN_VALUE;
 
     private final Int2IntCounterMap bytesByShareId = new Int2IntCounterMap(0);
     /** Has an entry for each share that has refused a call: the bytes at which it admits a batch of them. */
@@ -22,18 +25,24 @@ final class DueCallShares {
     private int totalBytes;
     private boolean hasDrainedShare;
 
+    /** A set of several shards has its own share, with a negative hash as its ID, so it fills none of an available shard. */
     static int computeShareId(IntStream awaitedShardIds) {
         int[] shardIds = awaitedShardIds.distinct().toArray();
         return shardIds.length == 1
                 ? shardIds[0]
-                : Integer.MIN_VALUE + Math.floorMod(IntStream.of(shardIds).sum(), COMBINED_SHARE_COUNT);
+                : Integer.MIN_VALUE
+                        | IntStream.of(shardIds).sorted().reduce(1, (hash, id) -> Hashing.hash(31 * hash + id));
     }
 
     /**
      * Assigns call to the share, unless that is full. With isRowShared, another call awaits one of its rows, which may be
      * at an unavailable borrower, so it leaves half of the share to the owner's other rows.
      */
-    boolean tryAssignShare(DueCall call, int shareId, boolean isRowShared, boolean hasHeap) {
+    boolean tryAssignShare(DueCall call, int requestedShareId, boolean isRowShared, boolean hasHeap) {
+        boolean isOverflow = requestedShareId < 0
+                && bytesByShareId.size() >= MAX_SHARE_COUNT
+                && !bytesByShareId.containsKey(requestedShareId);
+        int shareId = isOverflow ? OVERFLOW_SHARE_ID : requestedShareId;
         if (call.isParked() && call.shareId == shareId) {
             return true;
         }

@@ -173,7 +173,9 @@ final class DueCallDispatcher {
         }
         cursor.advancePast(row.key());
         previousHomeHash = row.homeHash();
-        return new DueCall(row.key(), Admission.RESERVED_PERMIT, row.homeHash());
+        DueCall call = new DueCall(row.key(), Admission.RESERVED_PERMIT, row.homeHash());
+        call.isLockExempt = queues.needsSharedQueue(row.homeHash());
+        return call;
     }
 
     /** Returns true if the call has taken a reserved permit, and false if it was queued. */
@@ -221,12 +223,7 @@ final class DueCallDispatcher {
             return null;
         }
         queues.countPacedStart(queue);
-        DueCall call = startCall(queue, row, admission);
-        if (ReservedPermits.isLate(row.key(), queue.lockExemptTimeMs)) {
-            // A backlog takes too long, and would change the rows of each later holder of the lock.
-            queue.lockExemptTimeMs = Long.MIN_VALUE;
-        }
-        return call;
+        return startCall(queue, row, admission);
     }
 
     /** Removes queue if it has no row left. */
@@ -244,7 +241,8 @@ final class DueCallDispatcher {
     private DueCall startCall(DueCallQueue queue, Row row, Admission admission) {
         DueCall call = new DueCall(row.key(), admission, row.homeHash());
         call.isRetry = queue == retryQueue;
-        call.hasWaitedForLock = row.key().timeMs() <= queue.lockExemptTimeMs;
+        call.isLockExempt = row.key().timeMs() <= queue.lockExemptTimeMs || queues.isShared(queue);
+        queue.callCount--;
         queue.requiresPace = false;
         queue.cursor.advancePast(row.key());
         if (call.isRetry) {
@@ -253,6 +251,7 @@ final class DueCallDispatcher {
         }
         if (queue.isEmpty()) {
             removeQueue(queue);
+            call.isLockExempt |= queues.needsSharedQueue(row.homeHash());
         } else {
             queues.addPermitCandidate(queue);
         }

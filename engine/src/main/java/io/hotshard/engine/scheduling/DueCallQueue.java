@@ -10,6 +10,9 @@ final class DueCallQueue {
     /** By this lag, a queue is a backlog rather than some calls with about the same time. */
     private static final long MIN_BACKLOG_LAG_MS = 20;
 
+    /** With this many calls, a queue is a backlog whatever its lag. */
+    private static final int MIN_BACKLOG_CALL_COUNT = 256;
+
     final long partitionHash;
     final DueCallCursor cursor;
     final RowFilter filter;
@@ -24,6 +27,9 @@ final class DueCallQueue {
     long creditNs;
 
     int pacedStartCount;
+
+    /** The calls that were added and have not started. Includes those that were cancelled since. */
+    long callCount;
 
     /** Whether the first call needs loans that no reserved permit covers. */
     boolean requiresPace;
@@ -44,6 +50,7 @@ final class DueCallQueue {
     /** With isOrdered, no later call starts before that of key. */
     void addCall(ScheduledCall key, boolean isOrdered) {
         cursor.includeKey(key);
+        callCount++;
         if (!DueCallCursor.isBefore(key, endKey)) {
             endKey = DueCallCursor.computeNextKey(key);
         }
@@ -66,7 +73,7 @@ final class DueCallQueue {
 
     /** Returns whether a call that a client has scheduled for timeMs may start before the calls of this queue. */
     boolean canBeOvertaken(long timeMs) {
-        return cursor.getPosition().timeMs() <= timeMs - MIN_BACKLOG_LAG_MS
+        return (callCount >= MIN_BACKLOG_CALL_COUNT || cursor.getPosition().timeMs() <= timeMs - MIN_BACKLOG_LAG_MS)
                 && !DueCallCursor.isBefore(cursor.getPosition(), orderedEndKey);
     }
 }

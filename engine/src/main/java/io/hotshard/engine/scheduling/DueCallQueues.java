@@ -43,6 +43,16 @@ final class DueCallQueues {
         return queuesByPartitionHash.size() < MAX_PARTITION_QUEUE_COUNT;
     }
 
+    boolean isShared(DueCallQueue queue) {
+        return queue == sharedQueue;
+    }
+
+    /** Returns whether {@link #addCall} would put a call of partitionHash in the queue that partitions share. */
+    boolean needsSharedQueue(long partitionHash) {
+        DueCallQueue queue = findQueue(partitionHash);
+        return queue == null ? !canAddPartitionQueue() : isShared(queue);
+    }
+
     /** Returns the queue that now has the call. See {@link DueCallQueue#addCall}. */
     DueCallQueue addCall(ScheduledCall key, long partitionHash, boolean isOrdered) {
         DueCallQueue queue = findQueue(partitionHash);
