@@ -27,5 +27,7 @@ the pace by deficit round robin, and each call executes when it is selected, so 
 - Parked calls can leave a debt of many seconds. A queue's first four calls therefore have a second pacer, with half the share.
 - A partition's calls start in time order. The exception is a client's call, which overtakes a backlog that other scheduled calls
   have created. It never overtakes a call that a client may have scheduled, nor any call on a full disk.
-- Parked calls have a share of 16 MiB for each awaited shard, limited by the bytes that are still free. A call above it is left to
+- A call that meets the partition lock suspends its queue. All calls that are due at the release then ignore the lock, or one call
+  would run for each holder. Calls of the shared queue never suspend it.
+- Parked calls have a share of 16 MiB for each set of awaited shards, limited by the bytes that are still free. A call above it is left to
   a retry pass, which also starts when half of that share has drained.

@@ -8,6 +8,6 @@
 
 **Fix.** A due call that would commit in a locked partition suspends its partition's queue until the lock is released, so the order is kept.
 
-**Cost.** Such calls start up to 250 ms late, like other writes.
+**Cost.** Such calls start up to 250 ms late, like other writes. A backlog waits [only once](partition-lock-starves-late-scheduled-calls.md).
 
 **Test.** `ChangingRowKeyTest.commitsBesideScheduledCallsThatChangeItsPartition`.
