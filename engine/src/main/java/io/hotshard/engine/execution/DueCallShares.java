@@ -1,7 +1,7 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.engine.call.DueCall;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -25,13 +25,21 @@ final class DueCallShares {
     private int totalBytes;
     private boolean hasDrainedShare;
 
-    /** A set of several shards has its own share, with a negative hash as its ID, so it fills none of an available shard. */
-    static int computeShareId(IntStream awaitedShardIds) {
-        int[] shardIds = awaitedShardIds.distinct().toArray();
-        return shardIds.length == 1
-                ? shardIds[0]
-                : Integer.MIN_VALUE
-                        | IntStream.of(shardIds).sorted().reduce(1, (hash, id) -> Hashing.hash(31 * hash + id));
+    /**
+     * A set of several shards has its own share, with a negative hash as its ID, so it fills none of an available shard. Sorts
+     * shardIds. Uses no stream, because the pace of a backlog is charged five times this method's duration.
+     */
+    static int computeShareId(int[] shardIds) {
+        Arrays.sort(shardIds);
+        int hash = 1;
+        int distinctCount = 0;
+        for (int index = 0; index < shardIds.length; index++) {
+            if (index == 0 || shardIds[index] != shardIds[index - 1]) {
+                hash = Hashing.hash(31 * hash + shardIds[index]);
+                distinctCount++;
+            }
+        }
+        return distinctCount == 1 ? shardIds[0] : Integer.MIN_VALUE | hash;
     }
 
     /**

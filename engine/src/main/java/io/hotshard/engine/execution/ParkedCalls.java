@@ -20,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ final class ParkedCalls {
         long reservedBytes = usableBytes.applyAsLong(computeReservedShardBytes(call, accesses.getKeys()));
         IntPredicate isFull = shardId -> isShardFull(shardId, usableBytes.applyAsLong(MAX_BYTES_PER_SHARD))
                 || (!hasHeap && isShardFull(shardId, updateEarlierBytes(shardId) + reservedBytes));
-        return accesses.streamAwaitedShardIds()
+        return IntStream.of(accesses.listAwaitedShardIds())
                 .filter(shardId -> call.isParked()
                         ? shardId != loans.getAwaitedShardId(call) && isFull.test(shardId)
                         : parkedBytes >= MAX_BYTES || isFull.test(shardId))
@@ -113,7 +114,7 @@ final class ParkedCalls {
 
     /** Returns whether call, whose execution has missed rows of accesses, may wait for them. */
     boolean tryAdmitDueCall(DueCall call, LendableAccesses accesses) {
-        int shareId = DueCallShares.computeShareId(accesses.streamAwaitedShardIds());
+        int shareId = DueCallShares.computeShareId(accesses.listAwaitedShardIds());
         return dueCallShares.tryAssignShare(
                 call, shareId, loans.hasWaiters(accesses.getKeys()), dueCallHeap.hasCapacity());
     }

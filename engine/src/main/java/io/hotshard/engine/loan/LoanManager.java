@@ -112,7 +112,12 @@ public final class LoanManager {
 
     /** Returns whether a call already waits for another shard's row among keys. */
     public boolean hasWaiters(RowKeys keys) {
-        return IntStream.range(0, keys.getKeyCount()).anyMatch(index -> borrower.hasWaiters(keys, index));
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            if (borrower.hasWaiters(keys, index)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether any row has been borrowed that cannot grow. */

@@ -6,7 +6,6 @@ import io.hotshard.engine.key.KeyInterval;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.engine.loan.LoanManager;
 import io.hotshard.engine.loan.RowKeys;
-import java.util.stream.IntStream;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
 public final class LendableAccesses {
@@ -57,9 +56,14 @@ public final class LendableAccesses {
         return loans.hasSeenFullOwner();
     }
 
-    public IntStream streamAwaitedShardIds() {
+    /** Returns a new array with the shard of each missing row. */
+    public int[] listAwaitedShardIds() {
         RowKeys missingKeys = collectKeys(true);
-        return IntStream.range(0, missingKeys.getKeyCount()).map(index -> loans.getHoldingShardId(missingKeys, index));
+        int[] shardIds = new int[missingKeys.getKeyCount()];
+        for (int index = 0; index < shardIds.length; index++) {
+            shardIds[index] = loans.getHoldingShardId(missingKeys, index);
+        }
+        return shardIds;
     }
 
     /** Returns whether a missing row's key is not in expectedKeys, which must not be the result of {@link #getKeys}. */

@@ -53,7 +53,7 @@ final class DueCallSharesTest {
 
     private boolean tryParkCall(int... shardIds) {
         DueCall call = new DueCall(new ScheduledCall(0, 0), Admission.PACE, 0);
-        if (!shares.tryAssignShare(call, DueCallShares.computeShareId(IntStream.of(shardIds)), false, false)) {
+        if (!shares.tryAssignShare(call, DueCallShares.computeShareId(shardIds), false, false)) {
             return false;
         }
         shares.addBytes(call.shareId, CALL_BYTES);
