@@ -416,10 +416,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Large loans were retransmitted until their calls timed out](bugs/loans/loan-retransmission-storm.md)
 - [Writes to borrowed rows took their owner far beyond its row memory](bugs/loans/loans-exceed-row-memory.md)
 - [Writes through loans filled their owner's disks](bugs/loans/loans-fill-owner-disks.md)
+- [A mass refund is slower than in release 0.4.0](bugs/loans/mass-refund-is-slower.md)
 - [With slow commits, a move pauses its range repeatedly and does not end](bugs/loans/move-freeze-timeout-too-short.md)
 - [A range move does not end while over 256 KiB of its changes are in flight](bugs/loans/move-never-freezes-at-high-write-rate.md)
 - [Loans never went through the followers of an isolated shard](bugs/loans/no-route-through-reserved-followers.md)
 - [A large outbox ended every later leader of its shard](bugs/loans/outbox-crash-loop.md)
+- [One partition's lock stopped the scheduled calls of others](bugs/loans/partition-lock-delays-other-partitions.md)
+- [The partition lock starved late scheduled calls](bugs/loans/partition-lock-starves-late-scheduled-calls.md)
 - [A stream of calls with a random key kept the partition lock held](bugs/loans/random-key-calls-hold-partition-lock.md)
 - [A row was lent to an abandoned shard, and never returned](bugs/loans/row-lent-to-abandoned-shard.md)
 - [A scan returned, or failed on, a lent row whose deletion was acknowledged](bugs/loans/scan-uses-outdated-lent-row.md)
@@ -427,8 +430,10 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A client's scheduled call waited behind a backlog](bugs/loans/scheduled-call-waits-behind-backlog.md)
 - [Scheduled calls took a row's owner past its memory](bugs/loans/scheduled-calls-exceed-row-memory.md)
 - [Scheduled calls ignored the partition lock](bugs/loans/scheduled-calls-ignore-partition-lock.md)
+- [An unavailable shard stopped scheduled transfers between two others](bugs/loans/sets-of-shards-have-one-share.md)
 - [Slow retries delayed other scheduled calls](bugs/loans/slow-retries-delay-scheduled-calls.md)
 - [A call with a slower owner timed out beside calls with a fast one](bugs/loans/slower-owner-starves-behind-fast-calls.md)
+- [A stream of clients' scheduled calls waited behind a backlog](bugs/loans/stream-of-client-calls-waits-behind-backlog.md)
 - [An unavailable wallet stopped all scheduled calls of a shard](bugs/loans/unavailable-wallet-stops-scheduled-calls.md)
 
 ### Memory
