@@ -29,3 +29,15 @@ The same method compared 60473559 with bff32d59. All audits passed.
 | 60473559 | 11.1, 9.2, 10.9 | 28.3, 18.8, 25.9 | 57,103, 56,989, 57,017 | 3.2, 0.4, 3.6 |
 
 Only the second pair was undisturbed on both sides. Its p50 rose by 0.3 ms.
+
+## After the fixes of outages
+
+The same method compared 50c0546c with bff32d59. All audits passed.
+
+| Commit | Paid p50, ms | Paid p99, ms | Fewest paid orders in a second | Stolen CPU time, s |
+|---|---|---|---|---|
+| bff32d59 | 14.7, 8.4, 10.7 | 35.6, 17.4, 25.5 | 56,695, 57,257, 56,860 | 37.2, 0.6, 3.9 |
+| 50c0546c | 9.9, 8.8, 12.2 | 21.5, 28.3, 61.7 | 57,337, 56,962, 54,925 | 0.3, 0.2, 0.8 |
+
+**The tail may have grown.** The later commit had almost no steal, and yet all its runs exceed the one undisturbed p99 of bff32d59. Its run with 61.7 ms was not traced.
+The changes since 60473559 on a call's path are the queues of due calls, the bounded encoders and the checks around JDK calls.
