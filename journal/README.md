@@ -389,6 +389,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The feed read suspended and partly restored shards](bugs/feed/reads-shards-that-serve-nothing.md)
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
 - [A shard's outage ended the HTTP streams of healthy shards](bugs/feed/shard-outage-ends-streams.md)
+- [A simulated feed did not reach its end](bugs/feed/simulated-feed-does-not-end.md)
 - [The snapshot of an always lent partition was read and discarded repeatedly](bugs/feed/snapshot-of-always-lent-partition-stalls.md)
 - [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
 - [An HTTP stream stayed open without a shard that its node could not reach](bugs/feed/stream-omits-unreachable-shard.md)
