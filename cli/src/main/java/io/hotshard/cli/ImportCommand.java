@@ -83,7 +83,7 @@ final class ImportCommand extends BaseCommand {
         }
         ClusterFile cluster = clusterOption.readFile();
         try (InputStream input = fileName.equals("-") ? System.in : new FileInputStream(fileName)) {
-            Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
+            Table<?> table = TableResolver.resolveWritableTable(cluster, tableName, applicationJar);
             RowSource source = isCsv ? new CsvSource(input, encoding, table, format) : new JsonLinesSource(input);
             try (HotshardClient client = HotshardClient.connect(cluster.withPrivilegedToken(), CLIENT_OPTIONS)) {
                 runImport(new TableImport(client, table, onConflict), source);

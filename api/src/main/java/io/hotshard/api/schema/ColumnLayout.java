@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ColumnLayout(Slot root, List<Column> columns) {
     /** Decodes as the default of any type. */
-    private static final byte[] ZEROS = new byte[4096];
+    static final byte[] ZEROS = new byte[4096];
 
     private static final int ALL_COLUMNS = Integer.MAX_VALUE;
 

@@ -70,7 +70,7 @@ public record ValueSchema(
     }
 
     /** Returns the value fields of table, and those of its versions in history. */
-    private static List<List<Field>> listVersions(Table<?> table, List<Schema> history) {
+    static List<List<Field>> listVersions(Table<?> table, List<Schema> history) {
         return Stream.concat(
                         Stream.of(Schema.describeTable(table)),
                         history.stream().flatMap(schema -> schema.tables().stream()))

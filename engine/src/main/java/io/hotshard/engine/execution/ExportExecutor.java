@@ -98,13 +98,21 @@ final class ExportExecutor {
             quantumRowCount += PAGE_COST_ROWS;
             ExportPageCall call = queue.takeCall();
             call.transitionTo(CallState.RUNNING);
-            if (catalog.findTable(call.startKey.tableId()) == null) {
+            if (!isKnownTable(catalog, call.startKey.tableId())) {
                 String message = "no table has tableId=" + call.startKey.tableId();
                 failCall(call, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
             } else {
                 executeCall(call);
             }
         }
+    }
+
+    /** The rows of a table remain after a rollback or a deploy has removed it. */
+    private static boolean isKnownTable(Catalog catalog, int tableId) {
+        return catalog.findTable(tableId) != null
+                || catalog.getHistory().stream()
+                        .flatMap(schema -> schema.tables().stream())
+                        .anyMatch(table -> table.id() == tableId);
     }
 
     /** Continues a call whose lent row has returned. */

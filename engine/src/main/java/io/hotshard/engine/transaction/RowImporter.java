@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.SystemFunctions.Conflict;
 import io.hotshard.api.SystemFunctions.ConflictPolicy;
@@ -11,6 +12,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.OriginalKeys;
 import io.hotshard.api.codec.RowCodec;
+import io.hotshard.api.schema.ValueVersions;
 import io.hotshard.engine.batch.ShardMetadata;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -26,17 +28,22 @@ final class RowImporter {
 
     private final Transaction transaction;
     private final ShardMetadata metadata;
+    private final Catalog catalog;
     private final Table<?> table;
     private final RowBatch batch;
     private final ByteReader value = new ByteReader();
     private final ByteWriter currentValue = new ByteWriter();
     private final IntStream.Builder deferredIndexes = IntStream.builder();
+    /** Null until a row differs from the stored one. */
+    private @Nullable ValueVersions versions;
+
     private int insertedCount;
     private int replacedCount;
     private int identicalCount;
     private int skippedCount;
 
-    RowImporter(Transaction transaction, ShardMetadata metadata, Table<?> table, RowBatch batch) {
+    RowImporter(Transaction transaction, ShardMetadata metadata, Catalog catalog, Table<?> table, RowBatch batch) {
+        this.catalog = catalog;
         this.metadata = metadata;
         this.transaction = transaction;
         this.table = table;
@@ -71,46 +78,63 @@ final class RowImporter {
 
     private @Nullable Conflict importRow(int index, long partitionId, long firstKey, long secondKey) {
         currentValue.clear();
-        if (!transaction.tryEncodeCurrentRow(table, partitionId, firstKey, secondKey, currentValue)) {
+        if (!transaction.tryCopyValue(table, partitionId, firstKey, secondKey, currentValue)) {
             insertedCount++;
-        } else if (isIdentical(table, partitionId, firstKey, secondKey)) {
+            transaction.putValue(table, partitionId, firstKey, secondKey, value);
+            return null;
+        }
+        byte[] storedValue = currentValue.toByteArray();
+        if (table.getKeyLayout().hasOriginals() && OriginalKeys.haveDifferentKeys(value, new ByteReader(storedValue))) {
+            return new Conflict(index, true);
+        }
+        byte[] fileValue = value.readBytes(value.getRemainingBytes());
+        if (Arrays.equals(fileValue, storedValue)) {
             identicalCount++;
             return null;
-        } else if (table.getKeyLayout().hasOriginals()
-                && OriginalKeys.haveDifferentKeys(
-                        value, new ByteReader(currentValue.getArray(), 0, currentValue.getLength()))) {
-            return new Conflict(index, true);
+        }
+        // Like a put, an import keeps the fields of a later version.
+        byte[] newValue = getVersions().appendLaterColumns(fileValue, storedValue);
+        if (getVersions().haveEqualFields(newValue, storedValue)
+                || areEqualOnceDecoded(partitionId, firstKey, secondKey, newValue, storedValue)) {
+            identicalCount++;
         } else if (batch.onConflict() == ConflictPolicy.FAIL) {
             return new Conflict(index, false);
         } else if (batch.onConflict() == ConflictPolicy.SKIP) {
             skippedCount++;
-            return null;
         } else {
             replacedCount++;
+            transaction.putValue(table, partitionId, firstKey, secondKey, new ByteReader(newValue));
         }
-        transaction.putValue(table, partitionId, firstKey, secondKey, value);
         return null;
     }
 
-    /** An earlier version's value lacks the defaults of appended fields, so it is encoded again if its bytes differ. */
-    private <R extends Record> boolean isIdentical(Table<R> rowTable, long partitionId, long firstKey, long secondKey) {
-        if (equalsCurrentValue(value.getArray(), value.getPosition(), value.getRemainingBytes())) {
-            return true;
-        } else if (value.getRemainingBytes() >= currentValue.getLength()) {
-            // A later version's value also has the fields that the running one does not know.
-            transaction.appendStoredFields(rowTable, partitionId, firstKey, secondKey, currentValue);
-            // Zero bytes encode the defaults of those that the stored row lacks.
-            currentValue.writeBytes(new byte[Math.max(0, value.getRemainingBytes() - currentValue.getLength())]);
-            return equalsCurrentValue(value.getArray(), value.getPosition(), value.getRemainingBytes());
+    /** An export has the row that the constructor returns, whose fields can differ from the stored ones. */
+    private boolean areEqualOnceDecoded(
+            long partitionId, long firstKey, long secondKey, byte[] newValue, byte[] storedValue) {
+        try {
+            return getVersions()
+                    .haveEqualFields(
+                            reencodeValue(table.getRowCodec(), partitionId, firstKey, secondKey, newValue),
+                            reencodeValue(table.getRowCodec(), partitionId, firstKey, secondKey, storedValue));
+        } catch (RuntimeException _) {
+            // The running version lacks an enum constant of a value, or its constructor refuses one.
+            return false;
         }
-        ByteReader reader = new ByteReader(value.getArray(), value.getPosition(), value.getRemainingBytes());
-        ByteWriter completeValue = new ByteWriter();
-        RowCodec<R> codec = rowTable.getRowCodec();
-        codec.encodeValue(codec.decodeRow(partitionId, firstKey, secondKey, reader), completeValue);
-        return equalsCurrentValue(completeValue.getArray(), 0, completeValue.getLength());
     }
 
-    private boolean equalsCurrentValue(byte[] array, int offset, int length) {
-        return Arrays.equals(array, offset, offset + length, currentValue.getArray(), 0, currentValue.getLength());
+    private static <R> byte[] reencodeValue(
+            RowCodec<R> codec, long partitionId, long firstKey, long secondKey, byte[] encodedValue) {
+        ByteReader input = new ByteReader(encodedValue);
+        ByteWriter output = new ByteWriter();
+        codec.encodeValue(codec.decodeRow(partitionId, firstKey, secondKey, input), output);
+        output.writeBytes(encodedValue, input.getPosition(), input.getRemainingBytes());
+        return output.toByteArray();
+    }
+
+    private ValueVersions getVersions() {
+        if (versions == null) {
+            versions = new ValueVersions(table, catalog.getHistory());
+        }
+        return versions;
     }
 }

@@ -444,11 +444,12 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public SystemFunctions.ImportResult importRows(SystemFunctions.RowBatch batch) {
-        Table<?> table = requireCallOf(SystemFunctions.IMPORT_ROWS).catalog.findTable(batch.tableId());
+        Catalog callCatalog = requireCallOf(SystemFunctions.IMPORT_ROWS).catalog;
+        Table<?> table = callCatalog.findTable(batch.tableId());
         if (table == null) {
             throw new InvalidArgumentException("no table has tableId=" + batch.tableId());
         }
-        return new RowImporter(this, metadata, table, batch).importRows();
+        return new RowImporter(this, metadata, callCatalog, table, batch).importRows();
     }
 
     @Override
@@ -474,40 +475,24 @@ public final class Transaction extends AbstractTransactionContext implements Sys
                         || loans.tryAccessOwnedRow(prepareAccess(table, partitionId, firstKey, secondKey)));
     }
 
-    /** Writes a row's value as the running version encodes it, whichever has stored it. Returns false if there is no row. */
-    <R extends Record> boolean tryEncodeCurrentRow(
-            Table<R> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
-        R row = getRow(table, partitionId, firstKey, secondKey, null);
-        if (row != null) {
-            table.getRowCodec().encodeValue(row, output);
+    /** Writes a row's value without decoding it. Returns false if there is no row. */
+    boolean tryCopyValue(Table<?> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
+        RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
+        if (entry != null) {
+            rowCache.writeValue(entry, output);
+            return true;
         }
-        return row != null;
+        ByteReader value = readEncodedRow(table, partitionId, firstKey, secondKey);
+        if (value != null) {
+            output.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
+        }
+        return value != null;
     }
 
-    /** Writes the fields of a later version that {@link #tryEncodeCurrentRow} has omitted. */
-    void appendStoredFields(Table<?> table, long partitionId, long firstKey, long secondKey, ByteWriter output) {
-        unknownFields.appendStoredFields(createKey(table, partitionId, firstKey, secondKey), output);
-    }
-
-    /** Puts a row whose value is the remainder of value, which any version can have encoded. It keeps unknown fields, as a put does. */
-    <R extends Record> void putValue(
-            Table<R> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
+    /** Puts a row whose value is the remainder of value, which any version can have encoded. */
+    void putValue(Table<?> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
         int offset = values.getLength();
-        if (unknownFields.isEmpty()) {
-            values.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
-        } else {
-            // Unknown fields must follow exactly the running version's. A file has no objects that were read, so the
-            // stored ones go to the nested records with the same content, unless the file has its own.
-            R row = Objects.requireNonNull(decodeRow(table, partitionId, firstKey, secondKey, value));
-            RowKey key = createKey(table, partitionId, firstKey, secondKey);
-            ByteWriter unknownBytes = new ByteWriter();
-            unknownFields.appendStoredFields(key, unknownBytes);
-            if (unknownBytes.getLength() > 0) {
-                unknownFields.retainFields(table, key, row, new ByteReader(unknownBytes.toByteArray()), true);
-            }
-            RowEncoder.encodeRow(table, row, values);
-            appendUnknownFields(table, partitionId, firstKey, secondKey, row, offset);
-        }
+        values.writeBytes(value.getArray(), value.getPosition(), value.getRemainingBytes());
         putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
         invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
     }

@@ -87,14 +87,6 @@ final class UnknownFields {
         }
     }
 
-    /** Appends the unknown fields as they were read. */
-    void appendStoredFields(RowKey key, ByteWriter value) {
-        ReadRow readRow = rowsByKey == null ? null : rowsByKey.get(key);
-        if (readRow != null) {
-            value.writeBytes(readRow.unknownBytes);
-        }
-    }
-
     /**
      * Appends the unknown fields of row, whose encoding is the end of value from offset on. Returns false if that needs a
      * schema which a deploy in progress has yet to give this leader.

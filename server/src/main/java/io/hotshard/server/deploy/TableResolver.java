@@ -33,6 +33,19 @@ public final class TableResolver {
                 running.readHistory(nodes::fetchPart).schemas(), running.jar(), nodes::fetchPart, tableName, jarFile);
     }
 
+    /** Like {@link #resolveTable}, but refuses a table that the running version lacks, since no call can write its rows. */
+    public static Table<?> resolveWritableTable(ClusterFile cluster, String tableName, @Nullable Path jarFile)
+            throws IOException {
+        List<String> tableNames = Deployer.fetchSchema(cluster).tables().stream()
+                .map(TableSchema::name)
+                .toList();
+        if (!tableNames.contains(tableName)) {
+            throw new ConfigurationException("table '" + tableName + "' is not one of " + tableNames
+                    + "; correct the name, or deploy a version that declares it");
+        }
+        return resolveTable(cluster, tableName, jarFile);
+    }
+
     public static JsonChangeFeed.Declarations loadRunningDeclarations(ClusterFile cluster) throws IOException {
         Release running = Deployer.fetchDeployment(new AdminClient(cluster)).engines();
         Blob.PartReader parts = new ApplicationPeers(cluster)::fetchPart;
