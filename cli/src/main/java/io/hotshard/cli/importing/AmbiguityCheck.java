@@ -32,17 +32,26 @@ final class AmbiguityCheck {
 
     /** row was parsed as CSV. Throws {@link LineException}. */
     void checkRow(Row row) {
-        if (isKnownCsv) {
-            return;
-        }
-        if (row.firstQuotedIndex() >= 0) {
+        if (!isKnownCsv && row.firstQuotedIndex() >= 0) {
             checkQuotes(row);
-        } else if (canBePostgresqlText) {
+        } else if (!isKnownCsv && canBePostgresqlText) {
             checkEscapes(row);
+        }
+        if (row.nullMarkerIndex() >= 0) {
+            throw new LineException(
+                    row.lineNumber(),
+                    row.nullMarkerIndex(),
+                    "\\N without quotes is text in CSV, but MySQL writes it for null; write null as an empty cell, or"
+                            + " pass --format csv to store the text");
         }
     }
 
-    /** Only tab-separated files are commonly written without quoting, but in any file a stray quote can join rows. */
+    /** Only tabs and vertical bars are commonly written without quoting, as COPY, psql -A and sqlite3 do. */
+    private boolean isCommonlyUnquoted() {
+        return delimiter == '\t' || delimiter == '|';
+    }
+
+    /** In any file, a stray quote can join rows. */
     private void checkQuotes(Row row) {
         String text = row.cells().stream()
                 .map(cell -> Objects.requireNonNullElse(cell, ""))
@@ -50,7 +59,7 @@ final class AmbiguityCheck {
         List<String> lines = List.of(LINE_BREAK.split(text, -1));
         // In the other formats, each of the two quotes would be in a whole row. The lines between them can be empty.
         isKnownCsv = !isWholeRow(lines.getFirst()) || !isWholeRow(lines.getLast());
-        if (!isKnownCsv && (delimiter == '\t' || lines.size() > 1)) {
+        if (!isKnownCsv && (isCommonlyUnquoted() || lines.size() > 1)) {
             throw createError(row, row.firstQuotedIndex(), "a leading quote is text in other formats than CSV");
         }
     }
@@ -70,7 +79,7 @@ final class AmbiguityCheck {
                 escapeIndex = cell.indexOf('\\') >= 0 ? index : escapeIndex;
             } else if (field != null && field.kind() != Kind.STRING) {
                 canBePostgresqlText = false;
-            } else if (field != null && field.optional() && delimiter == '\t') {
+            } else if (field != null && field.optional() && isCommonlyUnquoted()) {
                 emptyStringIndex = index;
             }
         }

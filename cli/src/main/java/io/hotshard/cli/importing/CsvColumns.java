@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.Utf8;
+import io.hotshard.api.codec.ValueType.Kind;
 import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.cli.importing.CsvSource.Row;
 import io.hotshard.protocol.LogText;
@@ -17,7 +18,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ final class CsvColumns {
     private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\s_-]");
     private static final Pattern DECIMAL = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][-+]?[0-9]+)?");
     private static final Pattern POSTGRESQL_BYTES = Pattern.compile("\\\\x(?:[0-9a-fA-F]{2})*+");
+    private static final String HEXADECIMAL_PREFIX = "0x";
     private static final String NUMBER_LIST_SYMBOLS = "-+.eE, ";
     private static final JsonMapper MAPPER = StrictJson.createMapperBuilder().build();
     private static final int MAX_QUOTED_CHARS = 80;
@@ -142,10 +146,10 @@ final class CsvColumns {
             case STRING -> cell != null ? quoteText(cell) : field.optional() || keepsNull ? "null" : "\"\"";
             case BYTE_ARRAY -> cell == null ? "null" : formatBytes(text);
             case BOOLEAN -> text.isEmpty() ? "null" : formatBoolean(text);
-            case INT, LONG -> text.isEmpty() ? "null" : field.opaqueId() ? quoteText(text) : formatInteger(text);
+            case INT, LONG -> text.isEmpty() ? "null" : field.opaqueId() ? formatOpaqueId(text) : formatInteger(text);
             case DOUBLE -> text.isEmpty() ? "null" : formatDouble(text);
             case ENUM, UUID -> text.isEmpty() ? "null" : quoteText(text);
-            case INT_ARRAY, LONG_ARRAY, LIST -> text.isEmpty() ? "null" : formatArray(text);
+            case INT_ARRAY, LONG_ARRAY, LIST -> text.isEmpty() ? "null" : formatArray(field, text);
             case RECORD -> text.isEmpty() ? "null" : formatNestedJson(text);
         };
     }
@@ -156,6 +160,11 @@ final class CsvColumns {
             case "false", "f", "no", "0" -> "false";
             default -> quoteText(text);
         };
+    }
+
+    /** The prefix is for the IDs that {@link OpaqueIdCheck} would refuse. */
+    private static String formatOpaqueId(String text) {
+        return quoteText(text.startsWith(HEXADECIMAL_PREFIX) ? text.substring(HEXADECIMAL_PREFIX.length()) : text);
     }
 
     private static String formatInteger(String text) {
@@ -171,18 +180,27 @@ final class CsvColumns {
         return Double.isFinite(value) ? Double.toString(value) : quoteText(text);
     }
 
+    /** PostgreSQL and MySQL break Base64 into lines of 76 characters. */
     private static String formatBytes(String text) {
         return quoteText(
                 POSTGRESQL_BYTES.matcher(text).matches()
                         ? Base64.getEncoder().encodeToString(HexFormat.of().parseHex(text, 2, text.length()))
-                        : text);
+                        : text.replace("\r", "").replace("\n", ""));
     }
 
     /** A list of numbers cannot set other fields, so it is not parsed twice. */
-    private static String formatArray(String text) {
-        return isNumberList(text, '{', '}') || isNumberList(text, '[', ']')
-                ? "[" + text.substring(1, text.length() - 1) + "]"
-                : formatNestedJson(text);
+    private static String formatArray(ValueSchema field, String text) {
+        if (isNumberList(text, '{', '}') || isNumberList(text, '[', ']')) {
+            return "[" + text.substring(1, text.length() - 1) + "]";
+        } else if (field.kind() == Kind.LIST
+                && field.getElement().kind() == Kind.DOUBLE
+                && text.startsWith("{")
+                && text.endsWith("}")) {
+            return Stream.of(text.substring(1, text.length() - 1).split(",", -1))
+                    .map(element -> formatDouble(element.strip()))
+                    .collect(Collectors.joining(",", "[", "]"));
+        }
+        return formatNestedJson(text);
     }
 
     private static boolean isNumberList(String text, char opening, char closing) {

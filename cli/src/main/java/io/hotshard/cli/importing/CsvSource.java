@@ -23,10 +23,16 @@ public final class CsvSource implements RowSource {
     private static final int CHUNK_CHARS = 256 * 1024;
     private static final int MAX_HEADER_CHARS = 64 * 1024;
     private static final String DELIMITERS = ",;\t|";
+    private static final String DECLARATION_PREFIX = "sep=";
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
-    /** An empty cell without quotes is null, except in PostgreSQL's text format. firstQuotedIndex is -1 if no cell is quoted. */
-    record Row(long lineNumber, List<@Nullable String> cells, int firstQuotedIndex) {}
+    /**
+     * An empty cell without quotes is null, except in PostgreSQL's text format.
+     *
+     * @param firstQuotedIndex -1 if no cell is quoted
+     * @param nullMarkerIndex that of a cell which is {@link PostgresqlText#NULL_CELL} without quotes, or -1
+     */
+    record Row(long lineNumber, List<@Nullable String> cells, int firstQuotedIndex, int nullMarkerIndex) {}
 
     /** If isPadded, a space follows it in the header, so the spaces around unquoted cells are not data. */
     private record Delimiter(char character, boolean isPadded) {}
@@ -37,6 +43,7 @@ public final class CsvSource implements RowSource {
     /** Null if the format is declared. */
     private final @Nullable AmbiguityCheck ambiguityCheck;
 
+    private final OpaqueIdCheck opaqueIdCheck;
     private final CsvColumns columns;
     /** Whether a blank cell is a valid partition ID, so that a row of them can be data. */
     private final boolean allowsBlankId;
@@ -58,7 +65,7 @@ public final class CsvSource implements RowSource {
             reader.reset();
         }
         boolean hasQuoting = format == null || format == FileFormat.CSV;
-        delimiter = findDelimiter(reader, hasQuoting ? ',' : '\t');
+        delimiter = findDelimiter(reader, readDeclaredDelimiter(reader, hasQuoting ? ',' : '\t'));
         hasEscapes = format == FileFormat.POSTGRESQL;
         parser = QuoteReportingParser.createParser(reader, delimiter.isPadded());
         CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter.character());
@@ -69,8 +76,24 @@ public final class CsvSource implements RowSource {
         }
         columns = new CsvColumns(table, header, encoding, hasEscapes);
         ambiguityCheck = format == null ? new AmbiguityCheck(columns, header, delimiter.character()) : null;
+        opaqueIdCheck = new OpaqueIdCheck(columns, header);
         Kind idKind = table.getKeyLayout().getComponents().getFirst().type().kind();
         allowsBlankId = idKind == Kind.STRING || idKind == Kind.BYTE_ARRAY;
+    }
+
+    /** Consumes a first line such as sep=; that spreadsheets accept, without its line break, so that it counts as an empty row. */
+    private static char readDeclaredDelimiter(BufferedReader reader, char defaultDelimiter) throws IOException {
+        reader.mark(DECLARATION_PREFIX.length() + 1);
+        StringBuilder prefix = new StringBuilder();
+        while (prefix.length() < DECLARATION_PREFIX.length()) {
+            prefix.append((char) reader.read());
+        }
+        int character = reader.read();
+        if (DECLARATION_PREFIX.equalsIgnoreCase(prefix.toString()) && DELIMITERS.indexOf(character) >= 0) {
+            return (char) character;
+        }
+        reader.reset();
+        return defaultDelimiter;
     }
 
     /** No column name contains a delimiter, so the first one in the header is the input's. */
@@ -105,6 +128,7 @@ public final class CsvSource implements RowSource {
                 if (ambiguityCheck != null) {
                     ambiguityCheck.checkRow(row);
                 }
+                opaqueIdCheck.checkRow(row);
                 rows.add(row);
             }
         } catch (LineException e) {
@@ -126,6 +150,7 @@ public final class CsvSource implements RowSource {
             // An empty line is the empty string of a table whose only column is its ID.
             boolean hasValue = hasEscapes && keepsBlankRows;
             int firstQuotedIndex = -1;
+            int nullMarkerIndex = -1;
             try {
                 for (JsonToken token = parser.nextToken();
                         token != null && token != JsonToken.END_ARRAY;
@@ -133,6 +158,9 @@ public final class CsvSource implements RowSource {
                     String cell = token == JsonToken.VALUE_NULL ? null : parser.getText();
                     if (firstQuotedIndex < 0 && cell != null && parser.isCellQuoted()) {
                         firstQuotedIndex = cells.size();
+                    }
+                    if (PostgresqlText.NULL_CELL.equals(cell) && !parser.isCellQuoted()) {
+                        nullMarkerIndex = cells.size();
                     }
                     cells.add(cell);
                     hasValue |= cell != null && (keepsBlankRows || !cell.isBlank());
@@ -145,7 +173,8 @@ public final class CsvSource implements RowSource {
                 return new Row(
                         lineNumber,
                         hasEscapes ? PostgresqlText.decodeCells(lineNumber, cells, delimiter.character()) : cells,
-                        firstQuotedIndex);
+                        firstQuotedIndex,
+                        nullMarkerIndex);
             }
         }
         return null;

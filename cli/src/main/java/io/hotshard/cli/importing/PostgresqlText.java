@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The escapes that PostgreSQL's COPY writes in its text format. */
 final class PostgresqlText {
-    private static final String NULL_CELL = "\\N";
+    static final String NULL_CELL = "\\N";
     private static final String ESCAPE_LETTERS = "\\bfnrtv";
     private static final String ESCAPED_CHARACTERS = "\\\b\f\n\r\t\u000B";
 

@@ -135,9 +135,87 @@ final class RowSourceTest {
 
     @Test
     void acceptsRowsOnceTheFileCanOnlyBeCsv() throws IOException {
-        String text = "fanId\tcode\tname\n1\ta\t\"b\nc\"\n1\t\"a\"\t\\N\n";
+        String text = "fanId\tcode\tname\n1\ta\t\"b\nc\"\n1\t\"a\"\t\\n\n1\ta\t\"\\N\"\n";
 
-        assertEquals(List.of(formatRow("a", "b\\nc"), formatRow("a", "\\\\N")), readRows(openText(text, null)));
+        assertEquals(
+                List.of(formatRow("a", "b\\nc"), formatRow("a", "\\\\n"), formatRow("a", "\\\\N")),
+                readRows(openText(text, null)));
+    }
+
+    @Test
+    void refusesTheNullMarkerOfMysqlAlsoAfterQuotes() throws IOException {
+        for (String text : List.of(
+                HEADER + "1,a,\"b,c\"\n1,a,\\N\n",
+                HEADER + "1,a,b\n1,\"a\",\\N\n",
+                "\"fanId\",\"code\",\"name\"\n1,a,b\n1,a,\\N\n",
+                "fanId,code,name,price\n1,a,b,\n1,a,\\N,\n")) {
+            assertError("line 3, column 3: \\N without quotes", () -> readRows(openText(text, null)));
+            assertEquals(
+                    formatRow("a", "\\\\N"),
+                    readRows(openText(text, FileFormat.CSV)).getLast());
+        }
+    }
+
+    @Test
+    void refusesAmbiguousCellsBetweenVerticalBars() throws IOException {
+        String text = "fanId|code|name\n1|a|\"The Dome\"\n";
+
+        assertError("line 2, column 3: a leading quote", () -> readRows(openText(text, null)));
+        assertError(
+                "line 2, column 4: an empty cell", () -> readRows(openText("fanId|code|name|note\n1|a|b|\n", null)));
+        assertEquals(List.of(formatRow("a", "\\\"The Dome\\\"")), readRows(openText(text, FileFormat.TSV)));
+    }
+
+    @Test
+    void readsWrappedBase64() throws IOException {
+        String firstLine = "A".repeat(76);
+
+        assertEquals(
+                List.of(JSON_LINE.replace("}", ",\"photo\":\"" + firstLine + "+/8=\"}")),
+                readRows(openText("fanId,code,name,photo\n1,a,b,\"" + firstLine + "\r\n+/8=\"\n", null)));
+    }
+
+    @Test
+    void readsPostgresqlArraysWithNonFiniteNumbers() throws IOException {
+        record Series(@PartitionId long id, List<Double> values) {}
+        Table<Series> table = Table.define(2, "series", PartitionKind.define("series"), Series.class);
+        byte[] csv = "id,values\n1,\"{NaN,1,-Infinity}\"\n2,{}\n".getBytes(UTF_8);
+        List<Series> rows = new ArrayList<>();
+
+        new CsvSource(new ByteArrayInputStream(csv), UTF_8, table, null)
+                .readChunk()
+                .convertRows((_, json) -> rows.add(RecordJson.parseRow(Series.class, json)));
+
+        assertEquals(
+                List.of(new Series(1, List.of(Double.NaN, 1.0, Double.NEGATIVE_INFINITY)), new Series(2, List.of())),
+                rows);
+    }
+
+    @Test
+    void skipsTheDelimiterDeclarationOfSpreadsheets() throws IOException {
+        String text = "\uFEFFsep=;\r\nfanId; code; name\r\n1; a; b\r\n";
+
+        assertEquals(List.of(JSON_LINE), readRows(openText(text, null)));
+        assertError("line 4: fanId must be", () -> readRows(openText(text + "x; a; b", null)));
+    }
+
+    @Test
+    void refusesAnOpaqueIdThatCanBeDecimal() throws IOException {
+        String header = "orderId," + HEADER;
+        String ambiguousLine = "9007199254740993,1,a,b\n";
+        String expectedRow = JSON_LINE.replace("}", ",\"orderId\":\"9007199254740993\"}");
+
+        for (FileFormat format : List.of(FileFormat.CSV, FileFormat.TSV, FileFormat.POSTGRESQL)) {
+            assertError(
+                    "line 2, column 1: orderId=9007199254740993 can be decimal",
+                    () -> readRows(openText(header + ambiguousLine, format)));
+        }
+        assertEquals(List.of(expectedRow), readRows(openText(header + "0x" + ambiguousLine, null)));
+        assertEquals(
+                expectedRow,
+                readRows(openText(header + "0020000000000001,1,a,b\n" + ambiguousLine, null))
+                        .getLast());
+        assertEquals(List.of(expectedRow), readRows(openJsonLines(expectedRow)));
     }
 
     @Test
