@@ -20,13 +20,15 @@ public record Wallet(@PartitionId long fanId, long balanceCents, long refundable
         return new Wallet(fanId, balanceCents - amountCents, refundableCents);
     }
 
+    /** An import can store a refundableCents that is negative, or leaves no room for amountCents. */
     Wallet payCents(long amountCents) {
-        return new Wallet(fanId, balanceCents - amountCents, refundableCents + amountCents);
+        long newRefundableCents = Math.min(Math.max(0, refundableCents), Long.MAX_VALUE - amountCents) + amountCents;
+        return new Wallet(fanId, balanceCents - amountCents, newRefundableCents);
     }
 
     /** If the wallet was deleted after the payment, refundableCents lacks the amount, and only what fits is credited. */
     Wallet refundCents(long amountCents) {
-        long newRefundableCents = Math.max(0, refundableCents - amountCents);
+        long newRefundableCents = Math.max(refundableCents, amountCents) - amountCents;
         long creditCents = Math.min(amountCents, getMaxCreditCents(newRefundableCents));
         return new Wallet(fanId, balanceCents + creditCents, newRefundableCents);
     }

@@ -20,4 +20,17 @@ class WalletAmountsTest {
         assertEquals(Long.MAX_VALUE, full.refundCents(100).balanceCents());
         assertThrows(InvalidArgumentException.class, () -> new Wallet(7, Long.MAX_VALUE, -100).depositCents(50));
     }
+
+    @Test
+    void neverOverflowsTheRefundableAmount() {
+        assertEquals(new Wallet(7, 0, Long.MAX_VALUE), new Wallet(7, 100, Long.MAX_VALUE - 1).payCents(100));
+        assertEquals(new Wallet(7, 100, 0), new Wallet(7, 0, Long.MIN_VALUE).refundCents(100));
+    }
+
+    /** Release 0.4.0 stored a negative refundableCents for the refund to a deleted wallet. */
+    @Test
+    void takesANegativeRefundableAmountForZero() {
+        assertEquals(150, new Wallet(7, 100, -900).depositCents(50).balanceCents());
+        assertEquals(new Wallet(7, 40, 60), new Wallet(7, 100, -900).payCents(60));
+    }
 }
