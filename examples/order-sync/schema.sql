@@ -1,5 +1,6 @@
 CREATE TABLE IF NOT EXISTS orders (
   event_id bigint,
+  -- HTTP calls and import take this ID as lpad(to_hex(order_id), 16, '0').
   order_id bigint,
   -- A RESET names its rows by this hash.
   partition_hash bigint NOT NULL,

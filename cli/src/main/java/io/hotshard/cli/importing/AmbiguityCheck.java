@@ -22,6 +22,8 @@ final class AmbiguityCheck {
     private final char delimiter;
     private boolean isKnownCsv;
     private boolean canBePostgresqlText = true;
+    /** Whether a row has had an empty cell for an optional field, so that the file has no other text for null. */
+    private boolean hasEmptyNulls;
 
     AmbiguityCheck(CsvColumns columns, Row header, char delimiter) {
         this.columns = columns;
@@ -37,7 +39,11 @@ final class AmbiguityCheck {
         } else if (!isKnownCsv && canBePostgresqlText) {
             checkEscapes(row);
         }
-        if (row.nullMarkerIndex() >= 0) {
+        for (int index = 0; !hasEmptyNulls && index < row.cells().size(); index++) {
+            ValueSchema field = columns.findField(index);
+            hasEmptyNulls = row.cells().get(index) == null && field != null && field.optional();
+        }
+        if (row.nullMarkerIndex() >= 0 && !hasEmptyNulls) {
             throw new LineException(
                     row.lineNumber(),
                     row.nullMarkerIndex(),

@@ -147,13 +147,20 @@ final class RowSourceTest {
         for (String text : List.of(
                 HEADER + "1,a,\"b,c\"\n1,a,\\N\n",
                 HEADER + "1,a,b\n1,\"a\",\\N\n",
-                "\"fanId\",\"code\",\"name\"\n1,a,b\n1,a,\\N\n",
-                "fanId,code,name,price\n1,a,b,\n1,a,\\N,\n")) {
+                "\"fanId\",\"code\",\"name\"\n1,a,b\n1,a,\\N\n")) {
             assertError("line 3, column 3: \\N without quotes", () -> readRows(openText(text, null)));
             assertEquals(
                     formatRow("a", "\\\\N"),
                     readRows(openText(text, FileFormat.CSV)).getLast());
         }
+    }
+
+    @Test
+    void readsTheNullMarkerAsTextInAFileWhoseNullsAreEmpty() throws IOException {
+        assertEquals(
+                formatRow("a", "\\\\N"),
+                readRows(openText("fanId,code,name,note\n1,a,\"b,c,d\",\n1,a,\\N,\n", null))
+                        .getLast());
     }
 
     @Test
