@@ -181,10 +181,21 @@ public final class ReportBuilder {
     private Map<Integer, Integer> findWalletShardGapsMs(int fromMs) {
         GroupedSales shards = measurements.getSalesByWalletShard();
         Map<Integer, Integer> gapsMs = new TreeMap<>();
-        shards.listKeys()
-                .forEach(shardId ->
-                        gapsMs.put(shardId, shards.findLongestGapMs(shardId, fromMs, durationSeconds * 1_000)));
+        int toMs = findEndOfSalesMs();
+        shards.listKeys().forEach(shardId -> gapsMs.put(shardId, shards.findLongestGapMs(shardId, fromMs, toMs)));
         return gapsMs;
+    }
+
+    /** Returns the time of the last paid order if all later seconds have only results, as after a sellout, or else the end. */
+    private int findEndOfSalesMs() {
+        int lastPaidMs = measurements.getPaidMilliseconds().length() - 1;
+        boolean isSoldOut = lastPaidMs >= 0
+                && IntStream.range(lastPaidMs / 1_000 + 1, durationSeconds)
+                        .mapToObj(measurements::getWindow)
+                        .allMatch(window -> window.getCount(Counter.HOT_RESULTS) > 0)
+                && IntStream.rangeClosed(lastPaidMs / 1_000, durationSeconds)
+                        .allMatch(second -> measurements.getWindow(second).getCount(Counter.HOT_ERRORS) == 0);
+        return isSoldOut && lastPaidMs / 1_000 + 1 < durationSeconds ? lastPaidMs : durationSeconds * 1_000;
     }
 
     private Report.Background summarizeBackground() {

@@ -10,7 +10,10 @@ import io.hotshard.bench.workload.Operation;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.WorkloadFile;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportBuilderTest {
     private static final int DURATION_SECONDS = 6;
@@ -57,6 +60,20 @@ class ReportBuilderTest {
                 new Report.WalletShardSales(8, stopped), report.walletShards().getLast());
         assertEquals(100, report.hotEvents().getFirst().sales().maxGapMs());
         assertEquals(5_000, report.hotEvents().get(2).sales().maxGapMs(), "an event that opens at 1 s and never sells");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SOLD_OUT, 100", "REFUSED, 3000"})
+    void countsTheTimeAfterTheLastOrderAsAnOutageUnlessCallsAreRejected(Status lastStatus, int expectedGapMs) {
+        fault = new FaultPeriod(1_000_000, 1_500_000, 2);
+        CallRecord order = new CallRecord(Operation.PURCHASE_SEATS);
+        for (long timeUs = 0; timeUs < DURATION_SECONDS * 1_000_000L; timeUs += 100_000) {
+            order.status = timeUs <= 3_000_000 ? Status.OK : lastStatus;
+            measurements.recordCall(order, true, true, timeUs, timeUs, fault);
+            measurements.recordSale(order, 7, false, timeUs, timeUs);
+        }
+
+        assertEquals(Map.of(7, expectedGapMs), buildReport("onsale").fault().paidOrderGapsMsByWalletShard());
     }
 
     @Test
