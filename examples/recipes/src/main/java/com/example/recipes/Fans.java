@@ -52,8 +52,10 @@ public final class Fans {
 
     private static Result<Empty> saveFan(TransactionContext context, Fan fan) {
         Fan previous = context.get(FANS, fan.fanId());
-        if (previous != null) {
-            context.delete(EMAILS, previous.email());
+        EmailEntry entry = previous == null ? null : context.get(EMAILS, previous.email());
+        // After delete-partition of the previous address, another fan can have taken it.
+        if (entry != null && entry.fanId().equals(fan.fanId())) {
+            context.delete(EMAILS, entry.email());
         }
         if (context.get(EMAILS, fan.email()) != null) {
             // A rejection also discards the deletion.

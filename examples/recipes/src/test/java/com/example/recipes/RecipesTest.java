@@ -1,5 +1,7 @@
 package com.example.recipes;
 
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.SystemFunctions;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -53,6 +55,27 @@ final class RecipesTest {
         assertEquals(
                 Result.reject(Rejection.NOT_FOUND), cluster.call(Fans.FIND_FAN, new EmailQuery("ana@example.com")));
         assertEquals(List.of(new EmailEntry("new@example.com", ownerId)), cluster.readTable(Fans.EMAILS));
+    }
+
+    @Test
+    void keepsTheEntryOfAnAddressThatAnotherFanTookAfterItsDeletion() {
+        String email = "ana@example.com";
+        Fan first = new Fan(new UUID(0, 1), email);
+        Fan second = new Fan(new UUID(0, 2), email);
+        cluster.call(Fans.SAVE_FAN, first).getValue();
+        cluster.call(
+                        SystemFunctions.DELETE_ROWS,
+                        SystemFunctions.DeletionStep.createFirstStep(
+                                Fans.EMAILS.getPartitionKind(), PartitionKind.computePartitionId(email), email))
+                .getValue();
+        cluster.call(Fans.SAVE_FAN, second).getValue();
+
+        assertEquals(Result.reject(Rejection.EMAIL_TAKEN), cluster.call(Fans.SAVE_FAN, first));
+        cluster.call(Fans.SAVE_FAN, new Fan(first.fanId(), "new@example.com")).getValue();
+
+        assertEquals(
+                new EmailEntry(email, second.fanId()),
+                cluster.call(Fans.FIND_FAN, new EmailQuery(email)).getValue());
     }
 
     @Test
