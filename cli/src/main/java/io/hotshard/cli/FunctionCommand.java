@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Parameters;
 
 /** Sends a function's arguments through HTTP, so that the application's jar is not needed here. */
@@ -30,8 +31,6 @@ abstract class FunctionCommand extends ClusterCommand {
 
     private static final String NOT_APPLIED_FIELD = "\"outcome\":\"NOT_APPLIED\"";
     private static final String UNKNOWN_OUTCOME_FIELD = "\"outcome\":\"UNKNOWN\"";
-    private static final String UNAVAILABLE_FIELD = "\"error\":\"UNAVAILABLE\"";
-    private static final String REQUEST_EXPIRED_FIELD = "\"error\":\"REQUEST_EXPIRED\"";
 
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The function's name.")
     private String functionName;
@@ -84,7 +83,7 @@ abstract class FunctionCommand extends ClusterCommand {
     }
 
     private static boolean isUnavailable(Response response) {
-        return response.getText().contains(UNAVAILABLE_FIELD) && !response.isOk();
+        return hasErrorCode(response.getText(), ErrorCode.UNAVAILABLE) && !response.isOk();
     }
 
     /** mayBeApplied tells whether an attempt that the response's outcome does not cover can take effect. */
@@ -108,11 +107,25 @@ abstract class FunctionCommand extends ClusterCommand {
                 ? response.getText().replace(NOT_APPLIED_FIELD, UNKNOWN_OUTCOME_FIELD)
                 : response.getText();
         getErrorOutput().println(errorJson);
-        if (errorJson.contains(REQUEST_EXPIRED_FIELD)) {
+        if (hasErrorCode(errorJson, ErrorCode.REQUEST_EXPIRED)) {
             getErrorOutput().println("No retry can tell whether this request took effect; read the affected rows.");
+        } else if (hasErrorCode(errorJson, ErrorCode.REQUEST_ID_CONFLICT)) {
+            getErrorOutput()
+                    .println("This request ID belongs to another function or other arguments, so a retry fails too.");
         } else if (!errorJson.contains(NOT_APPLIED_FIELD)) {
-            getErrorOutput().println("The call may have taken effect; retry it with --request-id " + requestId);
+            boolean isPermanent = Stream.of(ErrorCode.values())
+                    .anyMatch(code -> !code.isRetryable() && hasErrorCode(errorJson, code));
+            getErrorOutput()
+                    .println(
+                            isPermanent
+                                    ? "An earlier attempt may have taken effect; correct the cause, and retry with --request-id "
+                                            + requestId
+                                    : "The call may have taken effect; retry it with --request-id " + requestId);
         }
         return FAILURE;
+    }
+
+    private static boolean hasErrorCode(String errorJson, ErrorCode code) {
+        return errorJson.contains("\"error\":\"" + code + "\"");
     }
 }

@@ -1,5 +1,7 @@
 package io.hotshard.cli;
 
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.admin.AdminClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -18,8 +20,21 @@ final class PrepareStopCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        new AdminClient(readClusterFile()).prepareStop(nodeId, waiting.getTimeout());
+        AdminClient admin = new AdminClient(readClusterFile());
+        requireRemainingMajorities(admin.getClusterState());
+        admin.prepareStop(nodeId, waiting.getTimeout());
         getOutput().println("Node " + nodeId + " can stop.");
         return SUCCESS;
+    }
+
+    /** No rebuilt replica helps a shard with one or two. */
+    private void requireRemainingMajorities(ClusterState state) throws IOException {
+        for (ShardRecord shard : state.getShards()) {
+            int replicaCount = shard.getDataNodeIds().size();
+            if (shard.getDataNodeIds().contains(nodeId) && replicaCount - 1 <= replicaCount / 2) {
+                throw new IOException("shardId=" + shard.shardId() + " has replicaCount=" + replicaCount
+                        + ", so it is unavailable whenever nodeId=" + nodeId + " is stopped");
+            }
+        }
     }
 }

@@ -16,6 +16,7 @@ import io.hotshard.server.PrivateFilesTest;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import io.hotshard.storage.disk.LocalFileSystem;
@@ -26,6 +27,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CommandLineTest {
     private record Execution(int exitCode, String output, String errorOutput) {}
@@ -148,6 +152,17 @@ final class CommandLineTest {
         String errorOutput = callWithFirstNodeStopped(410, "{\"error\":\"REQUEST_EXPIRED\",\"outcome\":\"UNKNOWN\"}");
         assertFalse(errorOutput.contains("--request-id"), errorOutput);
         assertTrue(errorOutput.contains("read the affected rows"), errorOutput);
+    }
+
+    @Test
+    void callAdvisesNoUnchangedRetryAfterPermanentError() throws IOException {
+        String template = "{\"error\":\"%s\",\"outcome\":\"UNKNOWN\"}";
+        for (String code : List.of("PERMISSION_DENIED", "UNKNOWN_FUNCTION")) {
+            String errorOutput = callWithFirstNodeStopped(400, template.formatted(code));
+            assertTrue(errorOutput.contains("correct the cause, and retry with --request-id"), errorOutput);
+        }
+        String errorOutput = callWithFirstNodeStopped(409, template.formatted("REQUEST_ID_CONFLICT"));
+        assertTrue(errorOutput.contains("belongs to another function or other arguments"), errorOutput);
     }
 
     private String callWithFirstNodeStopped(int statusCode, String responseBody) throws IOException {
@@ -409,6 +424,15 @@ final class CommandLineTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesToPrepareAStopThatLeavesNoMajority(int replicaCount) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 2, replicaCount, Transport.LOOPBACK, Map.of(), null)) {
+            cluster.startAllNodes().fundWallets();
+            assertFailure("prepare-stop --cluster FILE --node 0 --timeout 5", "has replicaCount=" + replicaCount);
+        }
+    }
+
     @Test
     void addsNodeWithCertificateAndRemovesAnother() throws IOException {
         Map<String, Long> settings = Map.of("controlPollIntervalMs", 200L, "balanceDelayMs", 0L);
@@ -419,6 +443,13 @@ final class CommandLineTest {
             assertFailure("add-node --cluster FILE", "--host is required");
             assertFailure(
                     "add-node --cluster FILE --host " + cluster.file.getNode(1).address(), "belongs to nodeId=1");
+            URI httpUrl = URI.create(cluster.file.getNode(2).httpUrl());
+            assertFailure(
+                    "add-node --cluster FILE --host " + httpUrl.getAuthority(), "is the HTTP address of nodeId=2");
+            NodeAddress first = NodeAddress.parseAddress(cluster.file.getNode(0).address());
+            assertFailure(
+                    "add-node --cluster FILE --host " + first.host() + ":" + (first.port() - 1),
+                    "is the address of nodeId=0");
             assertFailure("isolate --cluster FILE evnet:1", "partition kind");
 
             runToSuccess("add-node --cluster FILE --host localhost:" + LoopbackPorts.findFreeBasePort(1));

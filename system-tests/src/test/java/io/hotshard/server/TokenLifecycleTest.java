@@ -22,6 +22,7 @@ import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.admin.SettingUpdater;
+import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.DepositRequest;
@@ -277,14 +278,19 @@ final class TokenLifecycleTest {
     }
 
     @Test
-    void readsNodeSecretOfEarlierReleaseAsFirstEntryUnlessListHasIt() {
+    void readsNodeSecretOfEarlierReleaseAsFirstEntryAndRefusesItsCopy() {
         String oldSecret = Credentials.generateSecret();
         String newSecret = Credentials.generateSecret();
         Function<List<String>, List<String>> readSecrets = secrets ->
                 new Credentials(cluster.file.token(), cluster.file.adminToken(), secrets, oldSecret).nodeSecrets();
 
         assertEquals(List.of(oldSecret, newSecret), readSecrets.apply(List.of(newSecret)));
-        assertEquals(List.of(newSecret, oldSecret), readSecrets.apply(List.of(newSecret, oldSecret)));
+        // After the removal of the list's entry, the copy would be the first secret again.
+        for (List<String> secrets : List.of(List.of(oldSecret, newSecret), List.of(newSecret, oldSecret))) {
+            String message = assertThrows(ConfigurationException.class, () -> readSecrets.apply(secrets))
+                    .getMessage();
+            assertTrue(message.contains("delete the key nodeSecret"), message);
+        }
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.engine.EngineStatistics;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -113,6 +114,18 @@ final class ScheduledCallRetryTest {
         assertEquals(CALL_COUNT, getStatistics().failingScheduledCalls().callCount());
         assertTrue(getStatistics().failingScheduledCalls().lastError().contains("planted defect"));
         assertEquals(List.of(), requests.exportTable(COUNTERS));
+    }
+
+    @Test
+    void namesTheFunctionThatARollbackHasRemoved() {
+        Catalog catalog = new Catalog(
+                        new RequestIdentityTest.Version(List.of(COUNTERS), List.of()), 1, FunctionMonitor.NONE)
+                .withHistory(List.of(cluster.getCatalog().getSchema()), LegacyResults.NONE);
+        shard.findLeader().deliverInput(replica -> replica.updateCatalog(catalog));
+        cluster.runFor(5_000);
+
+        String error = getStatistics().failingScheduledCalls().lastError();
+        assertTrue(error.contains("lacks the scheduled function increment; deploy"), error);
     }
 
     @Test

@@ -33,6 +33,10 @@ final class NodeProcess {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
     private static final int LOG_TAIL_LINES = 8;
     private static final int MAX_COMMAND_LINE_BYTES = 256 << 10;
+    /** Among the fields of /proc/PID/stat that follow the process's name. */
+    private static final int FLAGS_FIELD_INDEX = 6;
+    /** PF_KTHREAD of Linux. */
+    private static final long KERNEL_THREAD_FLAG = 0x0020_0000;
 
     private final NodeDirectory directory;
 
@@ -91,13 +95,21 @@ final class NodeProcess {
             String status = Files.readString(procDirectory.resolve("status"));
             // Nothing may reap a detached process, and its other threads can outlive the first one.
             boolean exited = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
-            // An exiting process has no command line. Any other command line means that the PID was reused.
-            String commandLine = readCommandLine(procDirectory);
-            boolean reused = !commandLine.isEmpty() && !commandLine.endsWith(directory.path() + "\0");
-            return exited || reused ? Optional.empty() : ProcessHandle.of(pid);
+            return exited || isOtherProcess(procDirectory) ? Optional.empty() : ProcessHandle.of(pid);
         } catch (IOException | NumberFormatException e) {
             return Optional.empty();
         }
+    }
+
+    /** Returns whether the PID was reused. An exiting process has no command line, and neither has a kernel thread. */
+    boolean isOtherProcess(Path procDirectory) throws IOException {
+        String commandLine = readCommandLine(procDirectory);
+        if (!commandLine.isEmpty()) {
+            return !commandLine.endsWith(directory.path() + "\0");
+        }
+        String stat = Files.readString(procDirectory.resolve("stat"));
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+        return (Long.parseLong(fields[FLAGS_FIELD_INDEX]) & KERNEL_THREAD_FLAG) != 0;
     }
 
     /** Returns whether the process ended within timeout. */

@@ -41,6 +41,17 @@ class NodeProcessTest {
         }
     }
 
+    @Test
+    void distinguishesKernelThreadFromExitingProcess(@TempDir Path directory) throws IOException {
+        NodeProcess node = new NodeProcess(new NodeDirectory(directory));
+        Files.createFile(directory.resolve("cmdline"));
+
+        Files.writeString(directory.resolve("stat"), "412 (kworker/0:1) I 2 0 0 0 -1 69238880 0 0 0 0\n");
+        assertTrue(node.isOtherProcess(directory));
+        Files.writeString(directory.resolve("stat"), "412 (java) R 1 412 412 0 -1 4195404 0 0 0 0\n");
+        assertFalse(node.isOtherProcess(directory));
+    }
+
     private static boolean isLive(Process process) {
         try {
             return LIVE_STATE

@@ -90,7 +90,8 @@ final class CommandSender {
                 String message = "the directory shard on nodes " + nodeIds
                         + (command.heldByController
                                 ? " has received the command, but not decided it in time"
-                                : " has no leader that answers");
+                                : " has no leader that answers")
+                        + "; the command can still take effect, so check 'hotshard status' or repeat it";
                 command.callback.completeCommand(
                         0, new HotshardException(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, message));
             }

@@ -1,6 +1,7 @@
 package io.hotshard.cluster.directory;
 
 import io.hotshard.protocol.json.PartitionName;
+import java.util.regex.Pattern;
 
 /**
  * The decision to keep a partition on a dedicated shard.
@@ -10,10 +11,14 @@ import io.hotshard.protocol.json.PartitionName;
  * @param callsPerSecond the expected peak, or 0 if the partition has its shard to itself
  */
 public record Isolation(String partition, boolean automatic, long callsPerSecond) {
-    /** Replaces a quoted ID with its digest, by which the leaders report the partition's load. */
+    private static final Pattern LEADING_ZEROS = Pattern.compile("(?<=:)-0*(?=0$)|(?<=:|:-)0+(?=[0-9])");
+
+    /** Leaders report a partition's load by the digest of a quoted ID, and by an integer without leading zeros. */
     public Isolation {
         if (partition.endsWith("\"")) {
             partition = PartitionName.parse(partition).formatWithInteger();
+        } else {
+            partition = LEADING_ZEROS.matcher(partition).replaceFirst("");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.cluster.agent;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
@@ -47,6 +48,18 @@ final class CommandSenderTest {
 
         assertEquals(1, frames.size());
         assertEquals(List.of(ErrorCode.UNAUTHENTICATED), errorCodes);
+    }
+
+    @Test
+    void saysThatAnUnansweredCommandCanStillTakeEffect() {
+        CommandSender sender = new CommandSender((_, _) -> true, ControlOptions.createDefault(1), 1);
+        List<String> errors = new ArrayList<>();
+        sender.addCommand(new Command.RemoveNode(2), (_, error) -> errors.add(String.valueOf(error)));
+        for (long nowMs = 0; errors.isEmpty(); nowMs += 1_000) {
+            sender.sendDueCommands(state, nowMs);
+        }
+
+        assertTrue(errors.getFirst().contains("can still take effect"), errors::toString);
     }
 
     @ParameterizedTest(name = "isHeld={0}")

@@ -163,6 +163,17 @@ final class SalePolicyTest {
     }
 
     @Test
+    void namesAnIsolatedPartitionAsItsLeaderReportsIt() {
+        PolicyModel model = createTour();
+
+        model.applyCommand(new Command.Isolate("event:0049"));
+        model.runFor(6);
+
+        assertEquals(
+                "event:49", getOwner(model, "event:49").isolations().getFirst().partition());
+    }
+
+    @Test
     void givesADateOfASharedShardItsOwnShardAndReturnsAnother() {
         PolicyModel model = createTour();
         ClusterState before = model.state;

@@ -12,6 +12,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.LengthLimitException;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ScheduledCallHeader;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -296,7 +297,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         int functionId = header.functionId();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {
-            throw new MalformedDataException("the application has no function with functionId=" + functionId);
+            FunctionSignature removed = catalog.findSignature(functionId);
+            throw new MalformedDataException("the running version lacks the scheduled function "
+                    + (removed == null ? "with functionId=" + functionId : removed.name())
+                    + "; deploy one that declares it");
         }
         catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS, header.homeHash());
         int argumentBytes = row.getRemainingBytes();

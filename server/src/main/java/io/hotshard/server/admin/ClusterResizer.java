@@ -4,6 +4,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeIssuer;
 import java.io.IOException;
@@ -35,11 +36,23 @@ public final class ClusterResizer {
                 .findFirst()
                 .orElse(nodes.size());
         NodeRecord node = issuer.createRecord(nodeId, address, reserved);
+        nodes.stream().filter(other -> !other.isRemoved()).forEach(other -> requireDistinctPorts(node, other));
         admin.submitCommand(new Command.AddNode(node));
         issuer.writeNodeDirectory(nodeId, address);
         ClusterFile.Node listed = new ClusterFile.Node(nodeId, node.address(), node.httpUrl(), null, null);
         NodeIssuer.updateClusterFiles(clusterFilePath, file -> file.withNode(listed));
         return nodeId;
+    }
+
+    /** The controller refuses equal addresses. A node whose other port is in use could never start either. */
+    private static void requireDistinctPorts(NodeRecord node, NodeRecord other) {
+        if (other.httpUrl().endsWith("//" + node.address())) {
+            throw new ConfigurationException(
+                    node.address() + " is the HTTP address of nodeId=" + other.nodeId() + "; choose another port");
+        } else if (node.httpUrl().endsWith("//" + other.address())) {
+            throw new ConfigurationException("the new node's HTTP port would be " + other.address()
+                    + ", which is the address of nodeId=" + other.nodeId() + "; choose another port");
+        }
     }
 
     /** Returns once no shard has a replica on the node, which may be running or not. */

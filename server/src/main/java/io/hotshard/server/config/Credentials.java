@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param applicationToken the first secret of the token "application"
  * @param adminToken the first secret of the token "admin"
  * @param nodeSecrets a node presents the first, and accepts all
- * @param nodeSecret the only secret in a node.json from before 0.4.0. It becomes the first of nodeSecrets unless it is one of
- *     them, and is null after construction.
+ * @param nodeSecret the only secret in a node.json from before 0.4.0. It becomes the first of nodeSecrets, and
+ *     is null after construction.
  */
 public record Credentials(
         String applicationToken,
@@ -34,7 +34,10 @@ public record Credentials(
 
     public Credentials {
         nodeSecrets = Objects.requireNonNullElse(nodeSecrets, List.of());
-        if (nodeSecret != null && !nodeSecrets.contains(nodeSecret)) {
+        if (nodeSecret != null && nodeSecrets.contains(nodeSecret)) {
+            // It would remain valid after its removal from the list.
+            throw new ConfigurationException("nodeSecrets has the value of nodeSecret; delete the key nodeSecret");
+        } else if (nodeSecret != null) {
             nodeSecrets =
                     Stream.concat(Stream.of(nodeSecret), nodeSecrets.stream()).toList();
         }

@@ -26,7 +26,15 @@ public final class PrivateFiles {
         }
         Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_PERMISSIONS));
         // Also if directory existed, since the process that created it may have crashed before this sync.
-        ConfigFiles.syncPath(directory.resolve(".."));
+        syncEntry(directory);
+    }
+
+    /** Makes the entry of directory durable, unless its parent can only be traversed, so that another user has created it. */
+    public static void syncEntry(Path directory) throws IOException {
+        Path parent = directory.resolve("..");
+        if (Files.isReadable(parent) || Files.isWritable(parent)) {
+            ConfigFiles.syncPath(parent);
+        }
     }
 
     /** Opens file for writing, and creates it if it is absent. */

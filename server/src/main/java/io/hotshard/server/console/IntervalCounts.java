@@ -2,6 +2,7 @@ package io.hotshard.server.console;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.statistics.Latencies;
 import io.hotshard.server.admin.NodeStatus;
@@ -97,15 +98,25 @@ final class IntervalCounts {
         });
         long refusedCount = later.engine().refusedCallCount() - earlier.engine().refusedCallCount();
         addReplies(later, REFUSED_FUNCTION, REFUSED_STATUS, refusedCount);
-        addLatencies(earlier.engine(), later.engine());
+        if (!isDirectory(later)) {
+            addLatencies(earlier.engine(), later.engine());
+        }
     }
 
     private void addReplies(ShardStatus replica, String function, String status, long count) {
-        if (count > 0) {
+        if (count <= 0) {
+            return;
+        }
+        countsByShardId.merge(replica.shardId(), count, Long::sum);
+        if (!isDirectory(replica)) {
             addFunctionCount(function, status, count);
             countsByNodeId.merge(replica.nodeId(), count, Long::sum);
-            countsByShardId.merge(replica.shardId(), count, Long::sum);
         }
+    }
+
+    /** The directory's calls are the controller's, and no traffic of the application. */
+    private static boolean isDirectory(ShardStatus replica) {
+        return replica.shardId() == DirectoryShard.SHARD_ID;
     }
 
     private void addLatencies(EngineStatistics earlier, EngineStatistics later) {

@@ -217,7 +217,7 @@ public final class DataDirectory implements AutoCloseable {
             }
             Files.createFile(ownerFile);
             ConfigFiles.syncPath(path);
-            ConfigFiles.syncPath(path.resolve(".."));
+            PrivateFiles.syncEntry(path);
         }
         if (Files.exists(firstStartMarker)) {
             retireMarker(firstStartMarker);

@@ -171,20 +171,21 @@ final class MockCluster implements AutoCloseable {
                  "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": %b, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": [], "dataNodeIds": %<s, "outgoingDataNodeIds": []}}}""".formatted(
-                        shardId,
-                        nodeId,
-                        leading,
-                        nodeIdsWithWriteRefusal.contains(nodeId) ? "\"out of disk space\"" : "null",
-                        formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
-                        witnessNodeIds,
-                        System.currentTimeMillis() - (nodeIdsWithLateClock.contains(nodeId) ? 120_000 : 0),
-                        nodeIdsWithFullDisk.contains(nodeId),
-                        leading ? "LEADER" : "FOLLOWER",
-                        reportedLeaderNodeId,
-                        isDirectoryVerified || shardId != DirectoryShard.SHARD_ID,
-                        followers,
-                        nodeId == 0 ? conflictingNodeIds : Set.of(),
-                        getReplicaNodeIds(shardId));
+                shardId,
+                nodeId,
+                leading,
+                nodeIdsWithWriteRefusal.contains(nodeId) ? "\"out of disk space\"" : "null",
+                formatEngine(
+                        shardId, shardId == nodeId || shardId == DirectoryShard.SHARD_ID ? uptimeSeconds.get() : 0),
+                witnessNodeIds,
+                System.currentTimeMillis() - (nodeIdsWithLateClock.contains(nodeId) ? 120_000 : 0),
+                nodeIdsWithFullDisk.contains(nodeId),
+                leading ? "LEADER" : "FOLLOWER",
+                reportedLeaderNodeId,
+                isDirectoryVerified || shardId != DirectoryShard.SHARD_ID,
+                followers,
+                nodeId == 0 ? conflictingNodeIds : Set.of(),
+                getReplicaNodeIds(shardId));
     }
 
     /** Every reply takes from 1,024 to 2,048 microseconds. */
