@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.api.ErrorCode;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
@@ -422,6 +423,30 @@ final class LoanScenarioTest {
         requests.executeRequest(
                 SystemFunctions.DELETE_ROWS,
                 SystemFunctions.DeletionStep.createFirstStep(COUNTERS.getPartitionKind(), counter.partitionId(), null));
+
+        assertEquals(List.of(), requests.exportTable(COUNTERS));
+    }
+
+    @Test
+    void deletesPartitionOnAFullDiskOnceItsLentRowHasReturned() {
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.getHosts(OWNER)
+                .forEach(host -> host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + 24 * 1024));
+        scenario.cluster.runFor(5_000);
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, 1))
+                        .awaitError()
+                        .code());
+        scenario.cluster.getEvents().schedule(500 * EventQueue.MS, returns::releaseFrames);
+        Requests requests = scenario.cluster.getRequests();
+
+        requests.executeRequest(
+                        SystemFunctions.DELETE_ROWS,
+                        SystemFunctions.DeletionStep.createFirstStep(
+                                COUNTERS.getPartitionKind(), counter.partitionId(), null))
+                .requireResult();
 
         assertEquals(List.of(), requests.exportTable(COUNTERS));
     }
