@@ -100,6 +100,24 @@ final class ExactImportTest {
         }
     }
 
+    @Test
+    void exportsARemovedTableAndNamesWhyItCannotBeImported() throws Exception {
+        callPay(1, 1);
+        String expectedRows = runCommand(0, "export", "payments");
+        String source;
+        try (InputStream input = getClass().getResourceAsStream("/Venues.java.txt")) {
+            source = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+        String fullJar = new CounterJar(source).buildJar(directory).toString();
+        Path reducedJar = new CounterJar(source.replace("VENUES, PAYMENTS", "VENUES")).buildJar(directory);
+        runCommand(0, "deploy", reducedJar.toString(), "--allow-removals");
+
+        assertEquals(expectedRows, runCommand(0, "export", "payments", "--application", fullJar));
+        Path file = Files.writeString(directory.resolve("payments.jsonl"), expectedRows);
+        String refusal = runCommand(1, "import", "payments", file.toString(), "--application", fullJar);
+        assertTrue(refusal.contains("deploy a version that declares it"), refusal);
+    }
+
     /** The homes are on all shards, and all rows on one. */
     @Test
     void issuesNoIdThatAnotherClusterCanHaveIssuedBeforeTheImport() throws Exception {
