@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.api.ErrorCode;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
@@ -13,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.codec.ByteWriter;
@@ -432,7 +432,8 @@ final class LoanScenarioTest {
         HeldFrames returns = network.holdMessages(Return.class);
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
         scenario.getHosts(OWNER)
-                .forEach(host -> host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + 24 * 1024));
+                .forEach(
+                        host -> host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + 24 * 1024));
         scenario.cluster.runFor(5_000);
         assertEquals(
                 ErrorCode.OVERLOADED,
