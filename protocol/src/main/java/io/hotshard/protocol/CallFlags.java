@@ -5,7 +5,10 @@ public final class CallFlags {
     public static final int NONE = 0;
     /** If the request has no result, a cancellation is stored in place of an execution. */
     public static final int CANCEL = 1;
-    /** If the request has no result, the reply is UNKNOWN_FUNCTION, and nothing is stored. CANCEL takes precedence. */
+    /**
+     * If the request has no result, the reply is UNKNOWN_FUNCTION, and nothing is stored. CANCEL takes precedence. With it,
+     * {@link CallFrame#LEGACY_LOOKUP_FUNCTION_ID} finds the results of all releases.
+     */
     public static final int LOOKUP = 1 << 1;
     /** No constructor has checked the arguments. If the shard's refuses them, the request ID stays unused. */
     public static final int TRANSCODED = 1 << 2;

@@ -9,6 +9,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionPause;
 import io.hotshard.api.KeySelector;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
@@ -16,12 +17,17 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.protocol.CallError;
 import io.hotshard.testkit.RequestIdentityTest.Version;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -52,6 +58,15 @@ final class ChangedArgumentsTest {
     record MaskedAddress(byte[] address) {
         MaskedAddress {
             maskAddress(address);
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record OverflowingAddress(byte[] address) {
+        OverflowingAddress {
+            if (address[3] == 7) {
+                overflowStack();
+            }
         }
     }
 
@@ -202,11 +217,65 @@ final class ChangedArgumentsTest {
     void cancelsNoRequestWhileItsSelectorFailsTransiently() {
         sendHit(0).requireResult();
         cluster.deployCatalog(createCatalog(1, defineHit(Address.class, arguments -> {
+            maskAddress(arguments.address());
             overflowStack();
             return arguments.address();
         })));
 
         assertError(ErrorCode.INVALID_ARGUMENT, cancelHit(7));
+    }
+
+    @ParameterizedTest(name = "isPaused={0}")
+    @ValueSource(booleans = {false, true})
+    void cancelsRequestWhoseFailingConstructorOnlyReadsItsHome(boolean isPaused) {
+        Catalog catalog = createCatalog(1, defineHit(OverflowingAddress.class, OverflowingAddress::address));
+        cluster.deployCatalog(isPaused ? catalog.withPause(new FunctionPause(0, Set.of(HIT.getName()))) : catalog);
+
+        assertError(ErrorCode.REQUEST_CANCELLED, cancelHit(7));
+
+        cluster.deployCatalog(createCatalog(2, HIT));
+        assertError(ErrorCode.REQUEST_CANCELLED, sendHit(7));
+    }
+
+    /** A call with the bytes of another version can have executed since the record was stored. */
+    @Test
+    void looksUpResultOfReplacedVersionBehindHomeRecord() {
+        Queue<byte[]> replies = new ArrayDeque<>(List.of(
+                new byte[0],
+                new CallError(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED, "the first result").encodeReply()));
+        LegacyResults results = new LegacyResults() {
+            {
+                setLastIdMs(Long.MAX_VALUE);
+            }
+
+            @Override
+            public boolean mayHaveOtherHome(FunctionSignature signature, long idTimestampMs) {
+                return signature.hasArrayHome();
+            }
+
+            @Override
+            public void findResult(
+                    Catalog catalog, int functionId, RequestId id, byte[] arguments, Consumer<byte[]> onReply) {
+                onReply.accept(replies.remove());
+            }
+        };
+        cluster.deployCatalog(MASKING_SELECTOR.withHistory(List.of(), results));
+
+        assertError(ErrorCode.FUNCTION_FAILED, sendHit(7));
+        assertEquals(List.of(), requests.exportTable(SUBNETS));
+    }
+
+    @Test
+    void executesCallWhoseHintSelectorThrows() {
+        TransactionFunction<Count, Count> echo = TransactionFunction.define("echo", Count.class, Count.class)
+                .homeIn(KIND, Count::value)
+                .alsoAccesses(KIND, count -> 1 / count.value())
+                .writes((_, count) -> Result.ok(count));
+        cluster.deployCatalog(createCatalog(1, echo));
+
+        assertEquals(
+                Result.ok(new Count(0)),
+                requests.executeRequest(echo, new Count(0)).requireResult());
     }
 
     /** The result does not name the partition of the raw bytes, so only their home record leads to it. */

@@ -6,7 +6,7 @@ import io.hotshard.api.schema.FunctionSignature;
 import java.util.function.Consumer;
 
 /**
- * Finds the results that a release without home records has stored. Their partitions and fingerprints depend on the code of
+ * Finds the results without a home record: those of an earlier release, and those of a byte[] home that was changed in place. Their partitions and fingerprints depend on the code of
  * the version that executed them. The defaults describe a cluster that has none. Thread-safe. Applications do not extend it.
  */
 public class LegacyResults {

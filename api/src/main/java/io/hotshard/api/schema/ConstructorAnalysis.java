@@ -46,6 +46,21 @@ final class ConstructorAnalysis {
         return false;
     }
 
+    /** Returns false if no constructor can change the array at path, whose components must be preserved ones. */
+    static boolean mayChangeArray(Class<?> recordType, List<String> path) {
+        RecordSchema schema = RecordSchema.getSchema(recordType);
+        int slot = 1;
+        for (Component component : schema.components()) {
+            Class<?> javaType = component.type().javaType();
+            if (component.getName().equals(path.get(0))) {
+                return !isOnlyRead(recordType, readConstructor(schema), slot, 0)
+                        || (path.size() > 1 && mayChangeArray(javaType, path.subList(1, path.size())));
+            }
+            slot += Type.getType(javaType).getSize();
+        }
+        throw new IllegalArgumentException(recordType.getName() + " has no component at path=" + path);
+    }
+
     private static List<Instruction> readConstructor(RecordSchema schema) {
         return MethodCode.readInstructions(
                 schema.recordType().getClassLoader(),

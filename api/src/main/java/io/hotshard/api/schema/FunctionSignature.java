@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param function null if the running version lacks it
  * @param isHomeKnown false if only schemas without homes declare the function. home is then COMPUTED, and a deploy can change it.
  * @param hasArrayHome whether home is a byte[] argument, which a constructor or the selector can change in place
+ * @param mayChangeArrayHome whether the running version of a write can do so
  * @param mayChangeArguments whether the running constructor can change the encoding of the arguments
  * @param versions the distinct declarations that clients could call, the running one first
  */
@@ -28,6 +29,7 @@ public record FunctionSignature(
         HomeRule home,
         boolean isHomeKnown,
         boolean hasArrayHome,
+        boolean mayChangeArrayHome,
         boolean mayChangeArguments,
         List<Version> versions) {
     public record Version(ValueSchema arguments, ValueSchema value, List<String> rejections) {}
@@ -46,6 +48,7 @@ public record FunctionSignature(
                         declaration.rejections()))
                 .distinct()
                 .toList();
+        boolean hasArrayHome = home instanceof HomeRule.Argument argument && isByteArray(versions, argument.path());
         return new FunctionSignature(
                 first.name().hashCode(),
                 first.name(),
@@ -54,7 +57,8 @@ public record FunctionSignature(
                 PartitionKind.define(first.homeKind()),
                 Objects.requireNonNullElse(home, HomeRule.COMPUTED),
                 home != null,
-                home instanceof HomeRule.Argument argument && isByteArray(versions, argument.path()),
+                hasArrayHome,
+                hasArrayHome && function != null && !first.readOnly() && HomeInference.mayChangeArrayHome(function),
                 function != null
                         && !first.readOnly()
                         && ConstructorAnalysis.mayChangeValues(function.getArgumentType()),

@@ -45,15 +45,30 @@ public final class HomeInference {
 
     private record StringValue(String text) implements Value {}
 
-    private final ClassLoader loader;
+    private final TransactionFunction<?, ?> function;
+    private final Object selector;
     private boolean hasLoadedString;
+    /** Whether a method that was not evaluated has received the arguments or one of their components. */
+    private boolean hasEscapedComponent;
 
-    private HomeInference(ClassLoader loader) {
-        this.loader = loader;
+    private HomeInference(TransactionFunction<?, ?> function) {
+        this.function = function;
+        this.selector = Objects.requireNonNullElse(function.getHomeKeySelector(), function.getHomeSelector());
     }
 
     static HomeRule inferHome(TransactionFunction<?, ?> function) {
-        Object selector = Objects.requireNonNullElse(function.getHomeKeySelector(), function.getHomeSelector());
+        return new HomeInference(function).evaluateSelector();
+    }
+
+    /** Returns false if neither a constructor nor the selector can change the declared byte[] home of function in place. */
+    static boolean mayChangeArrayHome(TransactionFunction<?, ?> function) {
+        HomeInference inference = new HomeInference(function);
+        return !(inference.evaluateSelector() instanceof HomeRule.Argument argument)
+                || inference.hasEscapedComponent
+                || ConstructorAnalysis.mayChangeArray(function.getArgumentType(), argument.path());
+    }
+
+    private HomeRule evaluateSelector() {
         SerializedLambda lambda = describeLambda(selector);
         if (lambda == null || lambda.getCapturedArgCount() > 0) {
             return HomeRule.COMPUTED;
@@ -67,12 +82,11 @@ public final class HomeInference {
                 lambda.getImplMethodName(),
                 lambda.getImplMethodSignature());
         List<Value> stack = new ArrayList<>(List.of(new ComponentValue(List.of(), function.getArgumentType())));
-        HomeInference inference = new HomeInference(selector.getClass().getClassLoader());
-        if (!inference.tryInvoke(invocation, stack, 0)) {
+        if (!tryInvoke(invocation, stack, 0)) {
             return HomeRule.COMPUTED;
         }
         Value result = popValue(stack);
-        if (inference.hasLoadedString) {
+        if (hasLoadedString) {
             // Release 0.4.0 infers a computed home from any selector with a String constant.
             return result instanceof StringValue key && isValidKey(key.text())
                     ? new HomeRule.KeyConstant(key.text())
@@ -145,6 +159,7 @@ public final class HomeInference {
         }
         if (Type.getReturnType(invocation.descriptor()).equals(Type.VOID_TYPE)) {
             // A check can throw, but it cannot change a record or a number.
+            hasEscapedComponent |= valuesBySlot.values().stream().anyMatch(ComponentValue.class::isInstance);
             return true;
         }
         List<Instruction> code = depth < MAX_CALL_DEPTH ? readInstructions(owner, invocation) : List.of();
@@ -153,7 +168,8 @@ public final class HomeInference {
     }
 
     private List<Instruction> readInstructions(String owner, Instruction invocation) {
-        return MethodCode.readInstructions(loader, owner, invocation.name(), invocation.descriptor());
+        return MethodCode.readInstructions(
+                selector.getClass().getClassLoader(), owner, invocation.name(), invocation.descriptor());
     }
 
     /** Returns null if the result is unknown. */

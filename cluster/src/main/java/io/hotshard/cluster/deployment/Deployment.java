@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param staged the newest release, which every live node loads before any node runs it
  * @param engines the release that the shards run
  * @param frontEnds the release whose functions the HTTP front ends offer
- * @param legacyVersions the applications that ran before the upgrade to this format, until their results expire
+ * @param legacyVersions the applications whose results only their own code can find, until those expire
  * @param stagedIds the configured applications that were staged after engines, whose history therefore lacks them
  * @param rollbackTarget the release that a rollback deploys again. It is null after a rollback, so that a repeated one changes nothing.
  */
@@ -114,9 +114,16 @@ public record Deployment(
 
     /** release replaces a staged one that has never run. The caller has checked it against the history of engines. */
     public Deployment stageRelease(Release release) {
+        return stageDeploy(release, legacyVersions);
+    }
+
+    /** Does the same, and replaces the legacy versions. */
+    public Deployment stageDeploy(Release release, @Nullable Blob newLegacyVersions) {
         boolean isRepeated = release.applicationId().equals(engines.applicationId());
         return stageRelease(
-                release, legacyVersions, !isRepeated ? engines : getPhase() == Phase.STAGING ? null : rollbackTarget);
+                release,
+                newLegacyVersions,
+                !isRepeated ? engines : getPhase() == Phase.STAGING ? null : rollbackTarget);
     }
 
     /** Stages the release of a restore or a rollback, which no rollback undoes. */

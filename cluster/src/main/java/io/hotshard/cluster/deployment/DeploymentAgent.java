@@ -199,8 +199,9 @@ public final class DeploymentAgent {
             if (configured.jar() != null) {
                 Blob.writeContent(configured.jar().readContent(host::readPart), host::uploadPart);
             }
-            host.submitDeployment(current.stageRelease(history.createRelease(
-                    current.getNextVersion(), candidate, current.staged().origin(), host::uploadPart)));
+            Release release = history.createRelease(
+                    current.getNextVersion(), candidate, current.staged().origin(), host::uploadPart);
+            host.submitDeployment(current.stageDeploy(release, host.retainReplacedJar(current, release)));
         } catch (IOException e) {
             LOGGER.warn("Cannot upload the configured application, and will retry: {}", e.toString());
         }

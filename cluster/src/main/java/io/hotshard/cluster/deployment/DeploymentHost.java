@@ -24,6 +24,11 @@ public interface DeploymentHost {
     @Nullable
     String findConfiguredJarProblem() throws IOException;
 
+    /** Returns the legacy versions with which current stages next. The default suits code that changes no byte[] home in place. */
+    default @Nullable Blob retainReplacedJar(Deployment current, Release next) throws IOException {
+        return current.legacyVersions();
+    }
+
     /** Reports that the node lacks the version that the shards run. */
     void reportOutdatedApplication();
 

@@ -105,6 +105,11 @@ public final class ClientCall extends TransactionCall {
         return homeLink == null ? 0 : homeLink.keySalt();
     }
 
+    /** Returns the low half of the request ID without the salt. */
+    public long getSentRequestIdLow() {
+        return requestIdLow ^ getKeySalt();
+    }
+
     public int getFunctionId() {
         return functionId;
     }
@@ -170,7 +175,7 @@ public final class ClientCall extends TransactionCall {
                 functionId,
                 partitionHash,
                 requestIdHigh,
-                requestIdLow ^ getKeySalt(),
+                getSentRequestIdLow(),
                 copyArguments(),
                 flags,
                 homeLink);
@@ -216,7 +221,7 @@ public final class ClientCall extends TransactionCall {
     }
 
     public CallTrace createTrace(long endNs) {
-        UUID requestId = new UUID(requestIdHigh, requestIdLow ^ getKeySalt());
+        UUID requestId = new UUID(requestIdHigh, getSentRequestIdLow());
         return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, hasWaited());
     }
 
@@ -283,7 +288,7 @@ public final class ClientCall extends TransactionCall {
                 && !(arguments instanceof InvalidCall invalid
                         && (invalid.code() == ErrorCode.PERMISSION_DENIED
                                 || (invalid.isTransient()
-                                        && signature.hasArrayHome()
+                                        && signature.mayChangeArrayHome()
                                         && !homeRole.followsHomeRecord())));
     }
 
@@ -300,7 +305,12 @@ public final class ClientCall extends TransactionCall {
                 && !other.isLegacyLookup();
     }
 
-    private static <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {
-        return function.hashHintedPartition(function.getArgumentType().cast(arguments));
+    private <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {
+        try {
+            return function.hashHintedPartition(function.getArgumentType().cast(arguments));
+        } catch (RuntimeException _) {
+            // A hint must not decide the call's result.
+            return selectedHomeHash;
+        }
     }
 }

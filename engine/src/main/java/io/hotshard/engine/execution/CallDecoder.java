@@ -101,7 +101,7 @@ final class CallDecoder {
         if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
-        if (catalog.isPaused(function) && !isCancellationWithArrayHome(call)) {
+        if (catalog.isPaused(function) && !isCancellationWithChangedHome(call)) {
             return refuseArguments(catalog, call, frame, function, describePause(function), false);
         }
         return (lookahead != null && lookahead.tryBindArguments(call, catalog, function))
@@ -109,9 +109,9 @@ final class CallDecoder {
     }
 
     /** Only the constructor and the selector can find the result of such a request. The function's body does not run. */
-    private static boolean isCancellationWithArrayHome(ClientCall call) {
+    private static boolean isCancellationWithChangedHome(ClientCall call) {
         FunctionSignature signature = call.signature;
-        return call.hasFlag(CallFlags.CANCEL) && signature != null && signature.hasArrayHome() && !signature.readOnly();
+        return call.hasFlag(CallFlags.CANCEL) && signature != null && signature.mayChangeArrayHome();
     }
 
     private static CallError describePause(TransactionFunction<?, ?> function) {

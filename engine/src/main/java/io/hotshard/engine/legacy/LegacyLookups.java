@@ -3,6 +3,7 @@ package io.hotshard.engine.legacy;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.HomeRole;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -24,11 +25,14 @@ public final class LegacyLookups {
                 <= call.catalog.getLegacyResults().getLastIdMs();
     }
 
-    /** Returns whether call, whose partition has no result, must wait for a lookup. A home record follows a lookup. */
+    /**
+     * Returns whether call, whose partition has no result, must wait for a lookup. The record of a computed home follows a
+     * lookup. That of an array home excludes no execution of a call that was sent with the changed bytes.
+     */
     public static boolean mayHaveOtherHome(ClientCall call) {
         return hasLegacyId(call)
                 && call.signature != null
-                && !call.homeRole.followsHomeRecord()
+                && call.homeRole != HomeRole.RECORDED_HOME
                 && call.catalog
                         .getLegacyResults()
                         .mayHaveOtherHome(call.signature, RequestId.getTimestampMs(call.requestIdHigh));
@@ -46,7 +50,7 @@ public final class LegacyLookups {
                 .findResult(
                         call.catalog,
                         call.getFunctionId(),
-                        new RequestId(call.requestIdHigh, call.requestIdLow),
+                        new RequestId(call.requestIdHigh, call.getSentRequestIdLow()),
                         call.copyArguments(),
                         reply -> completions.add(new Completion(call, reply.length > 0 ? reply : defaultReply)));
     }

@@ -19,6 +19,7 @@ import io.hotshard.engine.legacy.LegacyLookups;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
@@ -378,7 +379,7 @@ public final class RequestDeduplicator {
 
     private void replyWithStored(ClientCall call, byte[] result, int length) {
         storedHeader.readHeader(result, 0, length);
-        if (call.isLegacyLookup() && !storedHeader.mayBeLegacy()) {
+        if (call.isLegacyLookup() && !call.hasFlag(CallFlags.LOOKUP) && !storedHeader.mayBeLegacy()) {
             failCall(call, ((InvalidCall) call.requireArguments()).createError());
         } else if (matchesStoredHeader(call)) {
             CallError.markReplyFinal(result, storedHeader.getReplyOffset());

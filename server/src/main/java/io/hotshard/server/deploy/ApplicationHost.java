@@ -311,7 +311,9 @@ public final class ApplicationHost implements AutoCloseable {
         }
         List<LegacyVersion> versions = LegacyVersions.readVersions(deployment, store::readPart);
         List<LegacyVersion> narrowed = legacyResults.fetchNarrowedVersions(
-                versions, Objects.requireNonNull(node).getClusterState().getDirectory());
+                versions,
+                deployment.engines().version(),
+                Objects.requireNonNull(node).getClusterState().getDirectory());
         if (!narrowed.equals(versions)) {
             environment.submitDeployment(
                     deployment.replaceLegacyVersions(LegacyVersions.writeVersions(narrowed, store::uploadPart)));
@@ -434,6 +436,11 @@ public final class ApplicationHost implements AutoCloseable {
             } catch (ConfigurationException e) {
                 return e.getMessage();
             }
+        }
+
+        @Override
+        public @Nullable Blob retainReplacedJar(Deployment current, Release next) throws IOException {
+            return LegacyVersions.retainReplacedJar(current, next, this::readPart, this::uploadPart);
         }
 
         @Override

@@ -16,6 +16,7 @@ import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.legacy.LegacyVersions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -193,12 +194,13 @@ public final class Deployer {
         }
         Release release =
                 plan.history().createRelease(plan.version(), plan.candidate(), Origin.COMMAND, nodes::uploadPart);
-        deployRelease(
-                plan.checked(),
-                release,
-                current -> plan.isRollback()
-                        ? current.stageRelease(release, current.legacyVersions())
-                        : current.stageRelease(release));
+        deployRelease(plan.checked(), release, current -> {
+            Blob legacyVersions =
+                    LegacyVersions.retainReplacedJar(current, release, nodes::fetchPart, nodes::uploadPart);
+            return plan.isRollback()
+                    ? current.stageRelease(release, legacyVersions)
+                    : current.stageDeploy(release, legacyVersions);
+        });
         return release.version();
     }
 

@@ -15,10 +15,11 @@ final class LegacyBounds {
 
     /**
      * Closes each open bound at the greatest timestamp that any shard has admitted, and drops the versions whose IDs have
-     * expired on all. It blocks, and returns versions unless the owner of every range answers.
+     * expired on all. It blocks, and returns versions unless the owner of every range answers, and runs at least runningVersion.
      */
     static List<LegacyVersion> fetchNarrowedVersions(
-            List<LegacyVersion> versions, List<ShardRange> ranges, FunctionCaller caller) throws InterruptedException {
+            List<LegacyVersion> versions, long runningVersion, List<ShardRange> ranges, FunctionCaller caller)
+            throws InterruptedException {
         List<CompletableFuture<byte[]>> replies = ranges.stream()
                 .map(range -> caller.forwardCall(EncodedCall.createProgressQuery(range.firstHash()), null))
                 .toList();
@@ -33,6 +34,9 @@ final class LegacyBounds {
             }
             if (progress.shardId() != ranges.get(index).shardId()) {
                 // The start of the range has moved, so the owner of its remainder has not been asked.
+                return versions;
+            }
+            if (progress.catalogVersion() < runningVersion) {
                 return versions;
             }
             lastIdMs = Math.max(lastIdMs, progress.lastIdMs());

@@ -11,14 +11,18 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.api.schema.ValueSchema;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.TransientFailures;
+import io.hotshard.protocol.Fingerprints;
+import io.hotshard.protocol.SipFingerprints;
 import io.hotshard.protocol.legacy.LegacyFingerprints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Collects the partitions and fingerprints under which legacy versions can have stored the result of one call. */
@@ -28,10 +32,13 @@ final class LegacyIdentities {
 
     private final int functionId;
     private final byte[] arguments;
+    /** Whether the result can be of any release. */
+    private final boolean hasArrayHome;
 
-    LegacyIdentities(int functionId, byte[] arguments) {
+    LegacyIdentities(int functionId, byte[] arguments, boolean hasArrayHome) {
         this.functionId = functionId;
         this.arguments = arguments;
+        this.hasArrayHome = hasArrayHome;
         addFingerprint(arguments);
     }
 
@@ -44,12 +51,30 @@ final class LegacyIdentities {
         Catalog revision = version.findPreviousRevision();
         TransactionFunction<?, ?> previousFunction = revision == null ? null : revision.findFunction(functionId);
         if (previousFunction == null) {
-            addIdentity(version.getMonitor(), function, arguments);
+            FunctionSignature signature = Objects.requireNonNull(version.findSignature(functionId));
+            if (signature.hasArrayHome() && !signature.mayChangeArrayHome()) {
+                addDeclaredIdentity(version.getMonitor(), function, signature);
+            } else {
+                addIdentity(version.getMonitor(), function, arguments);
+            }
             return;
         }
         for (byte[] variant : listVariants(previousFunction, function)) {
             addIdentity(version.getMonitor(), function, variant);
             addIdentity(version.getMonitor(), previousFunction, variant);
+        }
+    }
+
+    /** The home needs no application code, so a constructor that exceeds its limits does not fail the lookup. */
+    private void addDeclaredIdentity(
+            FunctionMonitor monitor, TransactionFunction<?, ?> function, FunctionSignature signature) {
+        try {
+            partitionHashes.add(signature.hashDeclaredHome(new ByteReader(arguments)));
+            if (signature.mayChangeArguments()) {
+                addIdentity(monitor, function, arguments);
+            }
+        } catch (MalformedDataException | HotshardException _) {
+            // The arguments have no home, or the lookup compares only the fingerprint of the sent ones.
         }
     }
 
@@ -102,5 +127,9 @@ final class LegacyIdentities {
 
     private void addFingerprint(byte[] encoded) {
         fingerprints.add(LegacyFingerprints.computeFingerprint(functionId, encoded));
+        if (hasArrayHome) {
+            fingerprints.add(Fingerprints.computeFingerprint(functionId, encoded, 0, encoded.length));
+            fingerprints.add(SipFingerprints.computeFingerprint(functionId, encoded, 0, encoded.length));
+        }
     }
 }

@@ -30,14 +30,15 @@ final class LegacyJar {
         this.loader = loader;
     }
 
-    /** Returns false if this version is known to lack the function, or to declare the same home. Thread-safe. */
+    /** Returns false if this version is known to lack the function, or to select the same home. Thread-safe. */
     boolean mayHaveOtherHome(FunctionSignature signature) {
         Map<String, HomeRule> homes = homesByFunctionName;
         if (homes == null) {
             return true;
         }
         HomeRule home = homes.get(signature.name());
-        return home != null && (signature.hasComputedHome() || !home.equals(signature.home()));
+        return home != null
+                && (signature.hasComputedHome() || signature.mayChangeArrayHome() || !home.equals(signature.home()));
     }
 
     /** Throws HotshardException if the jar cannot be loaded now. One thread only. */
@@ -62,13 +63,13 @@ final class LegacyJar {
         return catalog;
     }
 
-    /** A revised function counts as computed, because its results can be in several partitions. */
+    /** A revised function counts as computed, because its results can be in several partitions. So does a changed array. */
     private static Map<String, HomeRule> indexHomes(Catalog catalog) {
         Map<String, HomeRule> homes = new HashMap<>();
         for (FunctionSchema function : catalog.getSchema().functions()) {
             if (function.home() != null) {
-                homes.put(
-                        function.name(), function.revised() ? HomeRule.COMPUTED : HomeRule.parseText(function.home()));
+                boolean isComputed = function.revised() || LegacyVersions.mayChangeArrayHome(catalog, function.name());
+                homes.put(function.name(), isComputed ? HomeRule.COMPUTED : HomeRule.parseText(function.home()));
             }
         }
         return homes;

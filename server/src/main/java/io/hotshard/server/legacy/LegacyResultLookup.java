@@ -2,6 +2,7 @@ package io.hotshard.server.legacy;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
@@ -10,9 +11,11 @@ import io.hotshard.api.schema.FunctionSignature;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.ShardProgress;
 import io.hotshard.protocol.legacy.LegacyVersion;
 import io.hotshard.server.http.FunctionRoutes.FunctionCaller;
 import java.io.IOException;
@@ -27,7 +30,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds {@link LegacyResults} by running the constructors and selectors of the legacy versions, and asking each partition
- * that they name. No legacy version executes any more, so those results never change and the lookup excludes no other call.
+ * that they name. No legacy version executes there any more, so those results never change and the lookup excludes no other call.
  * Thread-safe.
  */
 public final class LegacyResultLookup extends LegacyResults implements AutoCloseable {
@@ -66,15 +69,15 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
     }
 
     /** See {@link LegacyBounds}. Once all bounds are closed, it asks the shards only once a minute. */
-    public List<LegacyVersion> fetchNarrowedVersions(List<LegacyVersion> versions, Directory directory)
-            throws InterruptedException {
+    public List<LegacyVersion> fetchNarrowedVersions(
+            List<LegacyVersion> versions, long runningVersion, Directory directory) throws InterruptedException {
         if (versions.isEmpty()
                 || (versions.stream().allMatch(LegacyVersion::closed) && System.nanoTime() - nextExpiryCheckNs < 0)) {
             return versions;
         }
         nextExpiryCheckNs = System.nanoTime() + EXPIRY_CHECK_INTERVAL_NS;
         return LegacyBounds.fetchNarrowedVersions(
-                versions, directory.getRangeMap().getRanges(), caller);
+                versions, runningVersion, directory.getRangeMap().getRanges(), caller);
     }
 
     @Override
@@ -92,8 +95,16 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
     @Override
     public void findResult(
             Catalog catalog, int functionId, RequestId requestId, byte[] arguments, Consumer<byte[]> onReply) {
-        var _ = CompletableFuture.completedFuture(new LegacyIdentities(functionId, arguments))
-                .thenApplyAsync(identities -> createLookups(identities, catalog, requestId), thread)
+        FunctionSignature signature = catalog.findSignature(functionId);
+        boolean hasArrayHome = signature != null && signature.hasArrayHome();
+        int flags = hasArrayHome ? CallFlags.LOOKUP : CallFlags.NONE;
+        boolean mayRunReplacedVersion = hasArrayHome
+                && entries.stream().anyMatch(entry -> !entry.version().closed());
+        var _ = CompletableFuture.completedFuture(new LegacyIdentities(functionId, arguments, hasArrayHome))
+                .thenApplyAsync(identities -> createLookups(identities, catalog, requestId, flags), thread)
+                .thenCompose(lookups -> mayRunReplacedVersion
+                        ? confirmVersion(lookups, catalog.getVersion()).thenApply(_ -> lookups)
+                        : CompletableFuture.completedFuture(lookups))
                 .thenCompose(lookups -> fetchReply(lookups.iterator(), requestId, NO_REPLY))
                 .exceptionally(LegacyResultLookup::encodeFailure)
                 .thenAccept(onReply);
@@ -113,7 +124,8 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
                 .orElseGet(() -> new LegacyJar(() -> loader.loadCatalog(version)));
     }
 
-    private List<EncodedCall> createLookups(LegacyIdentities identities, Catalog catalog, RequestId requestId) {
+    private List<EncodedCall> createLookups(
+            LegacyIdentities identities, Catalog catalog, RequestId requestId, int flags) {
         identities.addVersion(catalog);
         for (Entry entry : entries) {
             if (requestId.getTimestampMs() <= entry.version().lastIdMs()) {
@@ -121,8 +133,26 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
             }
         }
         return identities.partitionHashes.stream()
-                .map(partitionHash -> EncodedCall.createLegacyLookup(partitionHash, identities.fingerprints))
+                .map(partitionHash -> EncodedCall.createLegacyLookup(partitionHash, identities.fingerprints)
+                        .withFlags(flags))
                 .toList();
+    }
+
+    /** The future fails if the shard of a lookup runs an earlier version, which could execute the request after that lookup. */
+    private CompletableFuture<Void> confirmVersion(List<EncodedCall> lookups, long version) {
+        return CompletableFuture.allOf(lookups.stream()
+                .map(lookup -> caller.forwardCall(EncodedCall.createProgressQuery(lookup.getPartitionHash()), null)
+                        .thenAccept(result -> requireVersion(ShardProgress.decodeResult(result), version)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static void requireVersion(ShardProgress progress, long version) {
+        if (progress.catalogVersion() < version) {
+            throw new HotshardException(
+                    ErrorCode.UNAVAILABLE,
+                    Outcome.UNKNOWN,
+                    "shardId=" + progress.shardId() + " has yet to switch to version=" + version);
+        }
     }
 
     /** Returns the first matching result, or else a conflict, which shows that the request may have executed. */
@@ -169,7 +199,7 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
         return new CallError(
                         isExpired ? ErrorCode.REQUEST_EXPIRED : ErrorCode.OVERLOADED,
                         Outcome.UNKNOWN,
-                        "cannot tell whether the request executed before the upgrade: " + cause.getMessage(),
+                        "cannot tell whether the request executed before the upgrade or deploy: " + cause.getMessage(),
                         RETRY_DELAY_MS,
                         Frames.NO_NODE,
                         0)

@@ -114,6 +114,7 @@ final class LegacyResultLookupTest {
 
         assertEquals(List.of(OPEN_VERSION), narrowVersion(OPEN_VERSION, first, null));
         assertEquals(List.of(OPEN_VERSION), narrowVersion(OPEN_VERSION, first, first));
+        assertEquals(List.of(OPEN_VERSION), narrowVersion(OPEN_VERSION, first, new ShardProgress(1, -1, 500, 0)));
         assertEquals(
                 List.of(new LegacyVersion(List.of(), 700, true)),
                 narrowVersion(OPEN_VERSION, first, new ShardProgress(1, 0, 500, 0)));
@@ -132,7 +133,7 @@ final class LegacyResultLookupTest {
     private static List<LegacyVersion> narrowVersion(LegacyVersion version, ShardProgress first, ShardProgress second)
             throws InterruptedException {
         List<ShardRange> ranges = List.of(new ShardRange(Long.MIN_VALUE, -1, 0), new ShardRange(0, Long.MAX_VALUE, 1));
-        return LegacyBounds.fetchNarrowedVersions(List.of(version), ranges, (query, _) -> {
+        return LegacyBounds.fetchNarrowedVersions(List.of(version), 0, ranges, (query, _) -> {
             ShardProgress progress = query.getPartitionHash() < 0 ? first : second;
             return progress == null
                     ? createFailure(ErrorCode.TIMEOUT)
