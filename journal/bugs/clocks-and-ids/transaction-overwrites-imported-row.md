@@ -35,6 +35,17 @@ Any ID is legal, so a wrong guess costs only an execution. Nothing is stored, so
 | Execute again whenever a call with an ID replaces a row | It doubles the executions of ordinary updates, and never ends for a key such as `"counter-" + id % 16`. |
 | Refuse to import keys above the clock's counter | It refuses timestamps in microseconds and card numbers for decades, and cannot see computed keys either. |
 
+**No complete fix exists.** The engine sees only the keys that a function puts for the IDs that it tries.
+
+1. Function A writes a ring buffer, all of whose slots were imported. Every ID replaces an imported row, and the program is valid. So the engine must commit after finitely many IDs.
+2. Function B gives each ID its own key. It agrees with A on those IDs, and the source has issued them, so the same rows were imported.
+3. The engine sees the same executions, and commits B's overwrite too.
+
+A bounded search would find a free ID for most offsets and hashes. It was not built. It needs a read for every insert of a call with an ID, and a nearly full ring buffer would skip millions of IDs in each call.
+
+**IDs of a later epoch.** After an import from a restored or recovered source, new IDs sort below the imported ones, so a scan that continues after the last one misses new rows. A file with the key `2^57 + n` can come from
+such a source or from any other generator. Following it would use up the 894 epochs for random 64-bit keys, and make the application's multiples of IDs overflow. The export would have to carry the source's counter, which was not attempted.
+
 An imported ID can also be issued again if the transaction does not put that row.
 
 A new epoch for each import, as for a restore, was rejected: there are 894, and each one lowers the factor by which an application can multiply an ID.
@@ -50,4 +61,4 @@ The check reads the store once for each such put, and for each put with a string
 | `churn` | 1820/1896, 1668/1743 |
 
 ## Tests
-`ExactImportTest` and `ImportedIdTest`. `keepsImportedRowsWhoseKeysHaveOffset` is expected to fail.
+`ExactImportTest` and `ImportedIdTest`. `keepsImportedRowsWhoseKeysHaveOffset` and `continuesAboveIdsOfRestoredSource` are expected to fail.

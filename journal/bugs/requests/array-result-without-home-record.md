@@ -15,11 +15,10 @@ Requests arrived with the bytes that the constructor makes, and again with the r
 - A paused function whose constructor can change the arguments answers other bytes with `FUNCTION_PAUSED`, since only the constructor can show a conflict.
 
 ## Cost
-Such a request cannot be cancelled during its constructor's quarantine, unless it has a record. That also holds for a constructor that only reads the array, which 0.4.0 cancelled: the selector, which needs the
-constructed arguments, can still have changed it. The fix stays, since a false cancellation is worse than an unknown outcome, and a rollback ends the latter. The record has 9 more bytes.
+Such a request cannot be cancelled during its constructor's quarantine, unless it has a record. [A later fix](array-request-cannot-be-cancelled.md) exempts code that only reads the array. The record has 9 more bytes.
 
-## Still open
-If a request has no record and a deploy removes or changes the code that changed its bytes, no node can find its result from the raw bytes.
+## What remained
+A deploy that removed or changed the code that had changed the bytes still [hid the result](array-request-executes-twice.md).
 
 ## Tests
 `ChangedArgumentsTest`: `cancelsNoExecutedRequestWithoutHomeRecordDuringPause`, `cancelsNoRequestWhileItsSelectorFailsTransiently`, `restoresHomeRecordOfRetry` and `reportsNoConflictWhileTheConstructorIsPaused`.

@@ -13,7 +13,7 @@ import io.hotshard.api.codec.ByteWriter;
  * target:1 partitionHash:8 [catalogVersion:8 keySalt:8 [partitionHash:8]]
  * </pre>
  *
- * Release 0.4.0's client reads only the first two fields, so it cannot follow a record with a salt. The first hash of such a
+ * Release 0.4.0's client reads only the first two fields, so a node looks up the result behind a record with a salt. The first hash of such a
  * record names the record's own partition, and the second the home.
  *
  * @param catalogVersion the version of the application that stored the record. A restore and cluster version 2 store none.

@@ -35,6 +35,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Application code that changes its arguments in place. */
 final class ChangedArgumentsTest {
@@ -98,6 +100,11 @@ final class ChangedArgumentsTest {
             createCatalog(0, PAY, defineHit(MaskedAddress.class, MaskedAddress::address));
     private static final Catalog MASKING_SELECTOR = createCatalog(1, defineHit(Address.class, arguments -> {
         maskAddress(arguments.address());
+        return arguments.address();
+    }));
+    private static final Catalog OVERFLOWING_SELECTOR = createCatalog(1, defineHit(Address.class, arguments -> {
+        maskAddress(arguments.address());
+        overflowStack();
         return arguments.address();
     }));
 
@@ -216,13 +223,17 @@ final class ChangedArgumentsTest {
     @Test
     void cancelsNoRequestWhileItsSelectorFailsTransiently() {
         sendHit(0).requireResult();
-        cluster.deployCatalog(createCatalog(1, defineHit(Address.class, arguments -> {
-            maskAddress(arguments.address());
-            overflowStack();
-            return arguments.address();
-        })));
+        cluster.deployCatalog(OVERFLOWING_SELECTOR);
 
         assertError(ErrorCode.INVALID_ARGUMENT, cancelHit(7));
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the selector can find the home", withExceptions = AssertionFailedError.class)
+    void cancelsRequestWhoseFailingSelectorChangesItsHome() {
+        cluster.deployCatalog(OVERFLOWING_SELECTOR);
+
+        assertError(ErrorCode.REQUEST_CANCELLED, cancelHit(7));
     }
 
     @ParameterizedTest(name = "isPaused={0}")

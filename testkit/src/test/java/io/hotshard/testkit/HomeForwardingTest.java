@@ -6,22 +6,35 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionId;
+import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.client.core.FunctionCall;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.HomeRedirect;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -147,6 +160,38 @@ final class HomeForwardingTest {
                 HomeRedirect.decode(new ByteReader(reply, 1, 1 + Long.BYTES)));
     }
 
+    /** It sends neither a HomeLink nor MAY_FORWARD. The client of a node follows the remaining records. */
+    @Test
+    void looksUpResultBehindSaltedRecordForClientOfEarlierRelease() {
+        Result<Account> expectedResult = callDuringDeployAndRollback().requireResult();
+        long recordHash = TallyApplication.KIND.hashPartition(101);
+        List<EncodedCall> lookups = new ArrayList<>();
+        cluster.deployCatalog(createCatalog(3, 0).withHistory(List.of(), new LegacyResults() {
+            @Override
+            public void followHomeRecord(
+                    long partitionHash, RequestId id, List<Long> fingerprints, Consumer<byte[]> onReply) {
+                lookups.add(EncodedCall.createLegacyLookup(partitionHash, fingerprints)
+                        .withFlags(CallFlags.LOOKUP));
+                onReply.accept(new CallError(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED, "the node's reply")
+                        .encodeReply());
+            }
+        }));
+        ByteWriter arguments = new ByteWriter();
+        clientFunction.getArgumentCodec().encode(VISIT, arguments);
+
+        CompletableFuture<Result<Account>> reply = sendCall(new EncodedCall(
+                clientFunction.getId(),
+                Priority.NORMAL,
+                false,
+                recordHash,
+                arguments.toByteArray(),
+                CallFlags.FOLLOWS_HOME_RECORD));
+
+        assertEquals(1, lookups.size());
+        assertEquals(ErrorCode.FUNCTION_FAILED, ((CallException) reply.exceptionNow()).getErrorCode());
+        assertEquals(expectedResult, sendCall(lookups.getFirst()).resultNow());
+    }
+
     @Test
     @ExpectedToFail(value = "a scheduled call stays in its earlier home", withExceptions = AssertionFailedError.class)
     void executesScheduledCallInTheHomeOfTheRunningVersion() {
@@ -168,6 +213,19 @@ final class HomeForwardingTest {
         cluster.cluster.runFor(10_000);
 
         assertEquals(List.of(new Account(101, 1)), requests.exportTable(ACCOUNTS));
+    }
+
+    /** Returns a completed future. */
+    private CompletableFuture<Result<Account>> sendCall(EncodedCall call) {
+        CompletableFuture<Result<Account>> reply = new CompletableFuture<>();
+        new SimulatedClient(
+                        cluster.cluster, cluster.cluster.getClientEndpoints().getFirst(), new SplittableRandom(1))
+                .submitCall(
+                        new FunctionCall<>(
+                                call, clientFunction.getResultCodec(), requestId, new FutureCallback<>(reply)),
+                        Scenario.TIMEOUT_MS * EventQueue.MS);
+        cluster.cluster.getEvents().runUntil(reply::isDone, Scenario.TIMEOUT_MS, () -> "the call has no reply");
+        return reply;
     }
 
     private void assertSingleExecution(TallyCluster target, Account expectedAccount) {

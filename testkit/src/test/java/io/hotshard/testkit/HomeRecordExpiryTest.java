@@ -29,6 +29,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A request's home record is on shard THIRD, whose expiry floor is above that of its home. Its row is on shard OWNER. */
 final class HomeRecordExpiryTest {
@@ -155,6 +157,21 @@ final class HomeRecordExpiryTest {
         ShardRange range = getHost(HOME).findStatus().ranges().owned().getFirst();
         getHost(HOME).deliverInput(replica -> assertTrue(replica.startMove(range.withShardId(OWNER))));
         cluster.runFor(1000);
+
+        assertError(
+                ErrorCode.REQUEST_EXPIRED,
+                requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "HOME cannot tell a shorter retention from wrong clocks",
+            withExceptions = AssertionFailedError.class)
+    void confirmsExpiryOnShardThatHadALongerRetention() {
+        raiseRetention(HOME);
+        cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
+        RequestId requestId = createRequestId(0);
+        cluster.runFor(RETENTION_MS + 1000);
 
         assertError(
                 ErrorCode.REQUEST_EXPIRED,

@@ -41,7 +41,8 @@ final class IdDependentKeyTest {
         RANDOM_AND_ID,
         TIME_REMAINDER,
         TIME_PARTITION,
-        PARTITION
+        PARTITION,
+        STRING
     }
 
     record Sequence(@PartitionId long shopId, long lastTransactionId) {}
@@ -50,6 +51,8 @@ final class IdDependentKeyTest {
             @PartitionId long userId,
             @Key long firstKey,
             @Key long secondKey) {}
+
+    record Label(@PartitionId long userId, @Key String text) {}
 
     record Order(long shopId, long userId, KeyFormula formula) {}
 
@@ -62,6 +65,7 @@ final class IdDependentKeyTest {
 
     private static final Table<Sequence> SEQUENCES = Table.define(1, "sequences", PARTITION, Sequence.class);
     private static final Table<Entry> ENTRIES = Table.defineLendable(2, "entries", PARTITION, Entry.class);
+    private static final Table<Label> LABELS = Table.defineLendable(3, "labels", PARTITION, Label.class);
 
     private static final TransactionFunction<Order, Empty> REMIND = TransactionFunction.define(
                     "remind", Order.class, Empty.class)
@@ -98,6 +102,10 @@ final class IdDependentKeyTest {
                         new Entry(Scenario.getNeighborId(order.userId(), context.getTimeMs()), id, 0);
                     case TIME_REMAINDER -> new Entry(order.userId(), context.getTimeMs() % FOREIGN_ROW_COUNT, 0);
                     case PARTITION -> new Entry(Scenario.getNeighborId(order.userId(), id), 0, 0);
+                    case STRING -> {
+                        context.put(LABELS, new Label(order.userId(), "order-" + id));
+                        yield new Entry(order.shopId(), id, 0);
+                    }
                 };
                 Sequence sequence = context.get(SEQUENCES, order.shopId());
                 context.put(SEQUENCES, new Sequence(order.shopId(), id));
@@ -119,7 +127,7 @@ final class IdDependentKeyTest {
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(
             1,
-            new CatalogUpdateTest.Version(List.of(SEQUENCES, ENTRIES), List.of(REMIND, APPEND, FILL)),
+            new CatalogUpdateTest.Version(List.of(SEQUENCES, ENTRIES, LABELS), List.of(REMIND, APPEND, FILL)),
             new ClusterOptions(
                     3, 2, 3, 1, 2, 2, ClusterOptions.createUnreplicated(1).shardOptions()));
 
@@ -140,7 +148,7 @@ final class IdDependentKeyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"HASHED", "REMAINDER", "PARTITION"})
+    @EnumSource(names = {"HASHED", "REMAINDER", "PARTITION", "STRING"})
     void commitsInIdOrderIfKeyIsNotLinearInId(KeyFormula formula) {
         assertEquals(0, countInversions(formula));
     }

@@ -146,6 +146,20 @@ final class ImportedIdTest {
         assertEquals(2 * IMPORTED_ROW_COUNT + 20, requests.exportTable(TICKETS).size());
     }
 
+    /** Each restore of the source has raised its IDs by 2^57. */
+    @Test
+    @ExpectedToFail(
+            value = "an import cannot tell an ID from another number",
+            withExceptions = AssertionFailedError.class)
+    void continuesAboveIdsOfRestoredSource() {
+        Order order = new Order(shopId, shopId, KeyFormula.ID);
+        long importedId = callFunction(PAY, order).transactionId() + (1L << 57);
+
+        importRows(PAYMENTS, List.of(new Payment(shopId, importedId, 500)));
+
+        assertTrue(callFunction(PAY, order).transactionId() > importedId);
+    }
+
     @Test
     void skipsNoIdForUpdateOfRowOfEarlierId() {
         Receipt receipt = callFunction(PAY, new Order(shopId, shopId, KeyFormula.ID));

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A shard's part of the lookup of results from before an upgrade. The test stands in for the node's part. */
 @ParameterizedClass(name = "clusterVersion={0}")
@@ -198,6 +200,16 @@ final class LegacyLookupScenarioTest extends LegacyResults {
 
         assertError(ErrorCode.REQUEST_ID_CONFLICT, finishLookup(cluster.submitEntry(6, requestId), new byte[0]));
         assertEquals(ErrorCode.UNKNOWN_FUNCTION, fetchLegacyResult(5));
+    }
+
+    @Test
+    @ExpectedToFail(value = "no schema has the function's home", withExceptions = AssertionFailedError.class)
+    void cancelsRequestOfFunctionThatWasRemovedBeforeTheUpgrade() {
+        cluster.deployCatalog(
+                new Catalog(new RequestIdentityTest.Version(List.of(), List.of()), 1, FunctionMonitor.NONE)
+                        .withHistory(List.of(DECLARED.getSchema().removeHomes()), this));
+
+        assertError(ErrorCode.REQUEST_CANCELLED, finishLookup(cluster.submitCancellation(5, requestId), new byte[0]));
     }
 
     private void upgradeTo(Catalog catalog) {

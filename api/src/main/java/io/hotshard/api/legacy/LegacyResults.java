@@ -3,6 +3,7 @@ package io.hotshard.api.legacy;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.schema.FunctionSignature;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,12 @@ public class LegacyResults {
     /** onReply runs once, on any thread, and receives the call's encoded reply, or no bytes if there is no such result. */
     public void findResult(
             Catalog catalog, int functionId, RequestId requestId, byte[] arguments, Consumer<byte[]> onReply) {
+        onReply.accept(new byte[0]);
+    }
+
+    /** Like {@link #findResult}, for the result with one of fingerprints to which the home record in partitionHash leads. */
+    public void followHomeRecord(
+            long partitionHash, RequestId requestId, List<Long> fingerprints, Consumer<byte[]> onReply) {
         onReply.accept(new byte[0]);
     }
 }

@@ -4,10 +4,14 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.HomeRole;
+import io.hotshard.protocol.CallFlags;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
-/** The calls that wait for {@link LegacyResults#findResult}. */
+/** The calls that wait for {@link LegacyResults}. */
 public final class LegacyLookups {
     private static final int MAX_WAITING_BYTES = 2 * 1024 * 1024;
 
@@ -38,21 +42,28 @@ public final class LegacyLookups {
                         .mayHaveOtherHome(call.signature, RequestId.getTimestampMs(call.requestIdHigh));
     }
 
+    /** Returns whether call can be from release 0.4.0's Java client, which cannot follow a home record with a salt. */
+    public static boolean mayIgnoreKeySalt(ClientCall call) {
+        return call.homeRole.followsHomeRecord() && call.homeLink == null && !call.hasFlag(CallFlags.MAY_FORWARD);
+    }
+
     public boolean hasCapacity() {
         return waitingBytes < MAX_WAITING_BYTES;
     }
 
-    /** The completion has defaultReply if there is no legacy result. */
+    /** The completion has defaultReply if there is no legacy result. If that is a home record, the node follows it instead. */
     public void addCall(ClientCall call, byte[] defaultReply) {
         waitingBytes += call.getParkedBytes();
-        call.catalog
-                .getLegacyResults()
-                .findResult(
-                        call.catalog,
-                        call.getFunctionId(),
-                        new RequestId(call.requestIdHigh, call.getSentRequestIdLow()),
-                        call.copyArguments(),
-                        reply -> completions.add(new Completion(call, reply.length > 0 ? reply : defaultReply)));
+        LegacyResults results = call.catalog.getLegacyResults();
+        RequestId requestId = new RequestId(call.requestIdHigh, call.getSentRequestIdLow());
+        Consumer<byte[]> onReply =
+                reply -> completions.add(new Completion(call, reply.length > 0 ? reply : defaultReply));
+        if (defaultReply.length > 0 && defaultReply[0] == ReplyFrame.HOME_REDIRECT) {
+            List<Long> fingerprints = List.of(call.fingerprint, call.getConstructedFingerprint());
+            results.followHomeRecord(call.partitionHash, requestId, fingerprints, onReply);
+        } else {
+            results.findResult(call.catalog, call.getFunctionId(), requestId, call.copyArguments(), onReply);
+        }
     }
 
     public boolean hasCompletions() {

@@ -1,6 +1,5 @@
 package io.hotshard.engine.request;
 
-import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
@@ -35,10 +34,7 @@ public final class HomeRecordRestorer implements EffectRouter {
         stored.readHeader(result, offset, length);
         if (!keepsRecords && stored.isHomeRecord()) {
             if (stored.isFirstArrayRecord(partitionHash)) {
-                int redirectOffset = stored.getReplyOffset() + 1;
-                long homeHash = HomeRedirect.decode(
-                                new ByteReader(result, redirectOffset, offset + length - redirectOffset))
-                        .partitionHash();
+                long homeHash = stored.decodeHomeRecord().partitionHash();
                 startRecord();
                 StoredResult.writeDeclaredHomeTag(homeRecord, partitionHash);
                 finishRecord(partitionHash, requestIdHigh, requestIdLow, homeHash, 0);

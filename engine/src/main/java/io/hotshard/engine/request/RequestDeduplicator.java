@@ -382,8 +382,13 @@ public final class RequestDeduplicator {
         if (call.isLegacyLookup() && !call.hasFlag(CallFlags.LOOKUP) && !storedHeader.mayBeLegacy()) {
             failCall(call, ((InvalidCall) call.requireArguments()).createError());
         } else if (matchesStoredHeader(call)) {
-            CallError.markReplyFinal(result, storedHeader.getReplyOffset());
-            sendReply(call, result, storedHeader.getReplyOffset(), length - storedHeader.getReplyOffset());
+            int replyOffset = storedHeader.getReplyOffset();
+            CallError.markReplyFinal(result, replyOffset);
+            if (LegacyLookups.mayIgnoreKeySalt(call) && storedHeader.isSaltedRecord()) {
+                startLegacyLookup(call, Arrays.copyOfRange(result, replyOffset, length));
+            } else {
+                sendReply(call, result, replyOffset, length - replyOffset);
+            }
         } else if (CallError.isCancellationReply(result, storedHeader.getReplyOffset())) {
             replyWithCancellationOfOtherArguments(
                     call, Arrays.copyOfRange(result, storedHeader.getReplyOffset(), length));

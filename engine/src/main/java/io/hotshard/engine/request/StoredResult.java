@@ -149,6 +149,16 @@ final class StoredResult {
         return reader.getArray()[getReplyOffset()] == ReplyFrame.HOME_REDIRECT;
     }
 
+    boolean isSaltedRecord() {
+        return isHomeRecord() && decodeHomeRecord().keySalt() != 0;
+    }
+
+    /** Requires {@link #isHomeRecord}. */
+    HomeRedirect decodeHomeRecord() {
+        return HomeRedirect.decode(
+                new ByteReader(reader.getArray(), getReplyOffset() + 1, reader.getRemainingBytes() - 1));
+    }
+
     /** Starts another result of the same request. */
     void copyFingerprints(ByteWriter result) {
         writeFingerprints(result, (byte) 0, sentFingerprint, constructedFingerprint, false);

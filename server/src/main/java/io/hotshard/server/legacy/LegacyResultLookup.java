@@ -110,6 +110,17 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
                 .thenAccept(onReply);
     }
 
+    @Override
+    public void followHomeRecord(
+            long partitionHash, RequestId requestId, List<Long> fingerprints, Consumer<byte[]> onReply) {
+        EncodedCall lookup =
+                EncodedCall.createLegacyLookup(partitionHash, fingerprints).withFlags(CallFlags.LOOKUP);
+        var _ = CompletableFuture.completedFuture(List.of(lookup).iterator())
+                .thenComposeAsync(lookups -> fetchReply(lookups, requestId, NO_REPLY), thread)
+                .exceptionally(_ -> NO_REPLY)
+                .thenAccept(onReply);
+    }
+
     /** Does not wait for the thread, which a constructor can have blocked. */
     @Override
     public void close() {
