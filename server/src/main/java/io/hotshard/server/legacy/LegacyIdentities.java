@@ -52,8 +52,8 @@ final class LegacyIdentities {
         TransactionFunction<?, ?> previousFunction = revision == null ? null : revision.findFunction(functionId);
         if (previousFunction == null) {
             FunctionSignature signature = Objects.requireNonNull(version.findSignature(functionId));
-            if (signature.hasArrayHome() && !signature.mayChangeArrayHome()) {
-                addDeclaredIdentity(version.getMonitor(), function, signature);
+            if (signature.hasArrayHome()) {
+                addArrayIdentities(version.getMonitor(), function, signature);
             } else {
                 addIdentity(version.getMonitor(), function, arguments);
             }
@@ -65,16 +65,21 @@ final class LegacyIdentities {
         }
     }
 
-    /** The home needs no application code, so a constructor that exceeds its limits does not fail the lookup. */
-    private void addDeclaredIdentity(
+    /** The declared home is that of every version that has not changed the array, also of one that is not retained. */
+    private void addArrayIdentities(
             FunctionMonitor monitor, TransactionFunction<?, ?> function, FunctionSignature signature) {
         try {
             partitionHashes.add(signature.hashDeclaredHome(new ByteReader(arguments)));
-            if (signature.mayChangeArguments()) {
+            if (signature.mayChangeArrayHome() || signature.mayChangeArguments()) {
                 addIdentity(monitor, function, arguments);
             }
-        } catch (MalformedDataException | HotshardException _) {
-            // The arguments have no home, or the lookup compares only the fingerprint of the sent ones.
+        } catch (MalformedDataException _) {
+            // No version executes arguments that end before the home.
+        } catch (HotshardException e) {
+            // Unless the constructor can change the home, the lookup lacks only a fingerprint.
+            if (signature.mayChangeArrayHome()) {
+                throw e;
+            }
         }
     }
 

@@ -30,15 +30,14 @@ final class LegacyJar {
         this.loader = loader;
     }
 
-    /** Returns false if this version is known to lack the function, or to select the same home. Thread-safe. */
+    /** Returns false if signature changes no array home, and this version is known to lack it or to select the same home. Thread-safe. */
     boolean mayHaveOtherHome(FunctionSignature signature) {
         Map<String, HomeRule> homes = homesByFunctionName;
-        if (homes == null) {
+        if (homes == null || signature.mayChangeArrayHome()) {
             return true;
         }
         HomeRule home = homes.get(signature.name());
-        return home != null
-                && (signature.hasComputedHome() || signature.mayChangeArrayHome() || !home.equals(signature.home()));
+        return home != null && (signature.hasComputedHome() || !home.equals(signature.home()));
     }
 
     /** Throws HotshardException if the jar cannot be loaded now. One thread only. */

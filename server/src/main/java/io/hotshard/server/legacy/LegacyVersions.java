@@ -59,13 +59,13 @@ public record LegacyVersions(List<LegacyVersion> versions) {
 
     private static boolean mayChangeAnyArrayHome(Release replaced, Release next, Blob.PartReader reader) {
         try {
-            List<String> functionNames =
-                    replaced.readHistory(reader).schemas().get(replaced.schemaIndex()).functions().stream()
-                            .filter(function -> !function.readOnly()
-                                    && FunctionSignature.mergeDeclarations(null, List.of(function))
-                                            .hasArrayHome())
-                            .map(FunctionSchema::name)
-                            .toList();
+            List<String> functionNames = replaced.readHistory(reader).schemas().stream()
+                    .flatMap(schema -> schema.functions().stream())
+                    .filter(function -> !function.readOnly()
+                            && FunctionSignature.mergeDeclarations(null, List.of(function))
+                                    .hasArrayHome())
+                    .map(FunctionSchema::name)
+                    .toList();
             for (Release release : List.of(replaced, next)) {
                 if (!functionNames.isEmpty() && release.jar() != null) {
                     Catalog catalog = LoadedApplication.loadJar(release.jar().readContent(reader), 0)

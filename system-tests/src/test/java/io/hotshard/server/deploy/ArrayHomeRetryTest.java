@@ -73,6 +73,18 @@ final class ArrayHomeRetryTest {
         assertSingleExecution();
     }
 
+    @Test
+    void returnsResultFromBeforeRemovalOfItsFunctionAtClusterVersion2() throws IOException {
+        startCluster(CounterJar.BASE, ClusterVersions.V2);
+        deployJar(HIT_COUNTER);
+        assertEquals(FIRST_RESULT, sendRequest("call", 7, requestId));
+
+        deployJar(CounterJar.BASE);
+        deployJar(HIT_COUNTER.insertCode("constructor", MASK));
+
+        assertSingleExecution();
+    }
+
     /** A Java client sends the bytes that its constructor has changed. */
     @ParameterizedTest(name = "replacesConfiguredJar={0}")
     @ValueSource(booleans = {false, true})
