@@ -41,3 +41,13 @@ The same method compared 50c0546c with bff32d59. All audits passed.
 
 **The tail may have grown.** The later commit had almost no steal, and yet all its runs exceed the one undisturbed p99 of bff32d59. Its run with 61.7 ms was not traced.
 The changes since 60473559 on a call's path are the queues of due calls, the bounded encoders and the checks around JDK calls.
+
+Six further pairs compared eebf9864, which has the same code on a call's path, with bff32d59. The nodes also logged their safepoints. All audits passed.
+
+| Commit | Paid p50, ms | Paid p99, ms | Fewest paid orders in a second | Stolen CPU time, s |
+|---|---|---|---|---|
+| bff32d59 | 10.0, 9.2, 9.5, 10.0, 8.7, 8.6 | 31.0, 22.8, 23.3, 20.2, 17.4, 17.4 | At least 57,051 | 0.6, 0.8, 0.8, 5.6, 0.8, 0.3 |
+| eebf9864 | 10.3, 9.9, 10.9, 9.9, 9.2, 10.8 | 24.7, 22.7, 31.6, 19.6, 18.9, 33.5 | At least 56,671 | 0.6, 0.3, 0.4, 0.4, 0.2, 3.6 |
+
+The medians are 9.4 and 10.1 ms for the p50, and 21.5 and 23.7 ms for the p99. The later commit used 2.5% more CPU time. Its p99 was lower in three pairs and higher in three, and 61.7 ms did not recur.
+A p99 above 30 ms came with single seconds of 70 to 93 ms on both commits, which no safepoint explains. So the fixes cost about 0.7 ms at the median, and a cost in the tail is smaller than these runs can resolve.
