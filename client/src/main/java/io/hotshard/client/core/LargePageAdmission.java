@@ -15,6 +15,9 @@ final class LargePageAdmission {
     static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
     static final int TIMEOUT_SECONDS = 60;
 
+    /** A longer time without an attempt, as while the consumer's own reader is blocked, restarts the timeout. */
+    private static final long MAX_ATTEMPT_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** Charged while the size is unknown. It is about that of the largest log entry. */
     private static final long REQUEST_BYTES = 72L * 1024 * 1024;
 
@@ -25,6 +28,8 @@ final class LargePageAdmission {
     private boolean isPageTaken;
     private long nextAttemptNs = Long.MIN_VALUE;
     private long waitStartNs = Long.MAX_VALUE;
+    /** Of the current wait. */
+    private long lastAttemptNs = Long.MIN_VALUE;
 
     /** Without a lease, all pages are accepted. */
     void setLease(@Nullable MemoryLease newLease) {
@@ -50,7 +55,10 @@ final class LargePageAdmission {
         }
         boolean isAdmitted = lease.tryAcquireBytes(REQUEST_BYTES);
         admittedShardId = isAdmitted ? shardId : Frames.NO_SHARD;
-        waitStartNs = isAdmitted ? Long.MAX_VALUE : Math.min(waitStartNs, nowNs);
+        if (isAdmitted || lastAttemptNs < nowNs - MAX_ATTEMPT_GAP_NS) {
+            waitStartNs = isAdmitted ? Long.MAX_VALUE : nowNs;
+        }
+        lastAttemptNs = isAdmitted ? Long.MIN_VALUE : nowNs;
         return isAdmitted;
     }
 
