@@ -5,6 +5,7 @@ import java.io.StringWriter;
 
 /** Makes text that can quote a caller safe for a log and a terminal: it starts no line and no control sequence. */
 public final class LogText {
+    private static final int MAX_NAME_CHARS = 100;
     private static final int MAX_STACK_TRACE_CHARS = 64 * 1024;
 
     /** Ends the traversal of the causes and suppressed exceptions, each of which can repeat a long message. */
@@ -41,6 +42,11 @@ public final class LogText {
             return text;
         }
         return text.substring(0, Character.isHighSurrogate(text.charAt(maxChars - 1)) ? maxChars - 1 : maxChars);
+    }
+
+    /** Shortens a caller's name of a function or table for a message. The result equals a valid name only if name does. */
+    public static String abbreviateName(String name) {
+        return name.length() <= MAX_NAME_CHARS ? name : truncateText(name, MAX_NAME_CHARS) + "...";
     }
 
     /** Returns one line for each frame and each cause, up to about MAX_STACK_TRACE_CHARS. */

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class OperatorRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorRoutes.class);
     private static final long RESET_TIMEOUT_MS = 20_000;
+    /** Also the time that a scraper has to read its response while others leave theirs unread. */
+    private static final long REUSED_METRICS_LIFETIME_MS = 5_000;
 
     private final Node node;
     private final @Nullable Instant certificateExpiry;
@@ -48,9 +51,11 @@ public final class OperatorRoutes {
 
     public void addTo(HttpRouter router) {
         // Formatting takes too long for an event loop, and for a repetition with each request.
-        SharedResult<ApiResponse> metrics = SharedResult.shareWhileRunning(this::formatMetrics);
+        LongSupplier lifetimeMs =
+                () -> node.getHttpAdmission().hasUnreadPublicBodies() ? REUSED_METRICS_LIFETIME_MS : 0;
+        SharedResult<ApiResponse> metrics = new SharedResult<>(this::formatMetrics, lifetimeMs, System::nanoTime);
         SharedResult<ApiResponse> compressedMetrics =
-                SharedResult.shareWhileRunning(() -> metrics.getResult().join().compressBody());
+                new SharedResult<>(() -> metrics.getResult().join().compressBody(), lifetimeMs, System::nanoTime);
         router.addRoute(
                 HttpMethod.GET,
                 "/metrics",

@@ -2,9 +2,11 @@ package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -34,6 +36,14 @@ final class RelayedFrameFilterTest {
                 List.of(FrameType.RELAY, FrameType.REPLIES),
                 sentFrames.stream().map(Frames::getType).toList());
         assertEquals(Kind.DECLINE, RelayFrame.decodeFrame(sentFrames.getFirst()).kind());
+    }
+
+    @Test
+    void rejectsNestedRelayFrame() {
+        byte[] inner = new RelayFrame(Kind.CLIENT_CALLS, 0, 0, 0, CallFrame.encodeProbe(0)).encodeFrame();
+        byte[] outer = new RelayFrame(Kind.CLIENT_CALLS, 0, 0, 0, inner).encodeFrame();
+
+        assertThrows(MalformedDataException.class, () -> filter.filterFrame(outer));
     }
 
     @Test

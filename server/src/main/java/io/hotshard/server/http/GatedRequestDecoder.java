@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatedRequestDecoder extends HttpRequestDecoder {
     /** The objects of one header field, without its text. */
-    private static final int HEADER_OVERHEAD_BYTES = 128;
+    static final int HEADER_OVERHEAD_BYTES = 128;
     /** The parts of a body, and the read buffers that they retain, take about this many bytes for each encoded one. */
     private static final int BODY_EXPANSION_FACTOR = 40;
 

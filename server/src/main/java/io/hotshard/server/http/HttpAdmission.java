@@ -41,6 +41,11 @@ public final class HttpAdmission {
         return memory.getInputLimit(false);
     }
 
+    /** Returns whether a public route must reuse its recent large body, so that a new one closes no reader of an older one. */
+    public boolean hasUnreadPublicBodies() {
+        return memory.getAnonymousBodies().isHalfFull();
+    }
+
     HttpMemory getMemory() {
         return memory;
     }

@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnectionHandler.class);
     private static final int LINGER_SECONDS = 2;
-    /** An estimate for the headers and futures of a request in progress. */
+    /** An estimate for the ordinary headers and the futures of a request in progress. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     /** The kernel would otherwise hold megabytes for each connection without a token that does not read. */
@@ -69,6 +69,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private final HttpAdmission admission;
     private final HttpMemory memory;
     private final GatedRequestDecoder decoder;
+    /** Is in the pipeline only with TLS. */
+    private final CloseNotifyDelayer closeNotifyDelayer = new CloseNotifyDelayer(this);
+
     private final Map<RequestClass, UnsentByteLimit.Account> responseAccountsByClass =
             new EnumMap<>(RequestClass.class);
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
@@ -87,9 +90,6 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     /** The connection closes after a refusal, so the rest of the refused body needs no decoding. */
     private boolean hasRefusedRequest;
 
-    /** Whether a request has ever arrived before the end of the previous response. */
-    private boolean hasPipelined;
-
     private boolean inputEnded;
     /** A watch has no end, so a peer that has gone must not keep it. */
     private boolean isWatching;
@@ -107,6 +107,15 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     GatedRequestDecoder getDecoder() {
         return decoder;
+    }
+
+    CloseNotifyDelayer getCloseNotifyDelayer() {
+        return closeNotifyDelayer;
+    }
+
+    /** Returns whether the end of the input must wait for a response. */
+    boolean hasPendingResponse() {
+        return (state == State.EXECUTING || state == State.WRITING) && !isWatching;
     }
 
     boolean hasWaitingMessage() {
@@ -156,7 +165,6 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         switch (state) {
             case IDLE -> serveMessage(context, message);
             case EXECUTING, WRITING -> {
-                hasPipelined = true;
                 waitingMessages.add(message);
                 context.channel().config().setAutoRead(false);
             }
@@ -186,16 +194,20 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** A peer that has closed its sending side can still expect its responses (RFC 9112, 9.6). */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            inputEnded = true;
-            if (state == State.IDLE || state == State.CLOSING || isWatching) {
-                context.close();
-            }
+            handleInputEnd(context);
         }
         context.fireUserEventTriggered(event);
+    }
+
+    /** A peer that has closed its sending side can still expect its responses (RFC 9112, 9.6). */
+    void handleInputEnd(ChannelHandlerContext context) {
+        inputEnded = true;
+        if (!hasPendingResponse()) {
+            context.channel().close();
+        }
     }
 
     @Override
@@ -220,12 +232,13 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         RequestClass requestClass = classifyRequest(context.channel(), request);
         UnsentByteLimit.Account responseAccount = responseAccountsByClass.computeIfAbsent(
                 requestClass, _ -> memory.openResponseAccount(context.channel(), requestClass));
-        // The result of an administrative action must not be lost.
-        boolean canDropResult =
-                requestClass != RequestClass.OPERATOR || request.method().equals(HttpMethod.GET);
+        // The result of an administrative action must not be lost. SharedBodies bounds the results without a token.
+        boolean canDropResult = requestClass == RequestClass.CALL
+                || (requestClass == RequestClass.OPERATOR && request.method().equals(HttpMethod.GET));
         Throwable refusal = admission.startRequest(context.channel(), requestClass);
         // Calls hold their arguments until they end, also after the connection has closed.
-        int requestBytes = REQUEST_OVERHEAD_BYTES + request.content().readableBytes();
+        int requestBytes = Math.max(REQUEST_OVERHEAD_BYTES, estimateHeaderBytes(request))
+                + request.content().readableBytes();
         memory.addRequestBytes(requestClass, requestBytes);
         Throwable failure = refusal != null ? refusal : request.decoderResult().cause();
         hasRefusedRequest = failure != null;
@@ -241,13 +254,14 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         source.thenAcceptAsync(
                         response -> {
                             releaseAfterParts(response, requestClass, requestBytes);
-                            boolean dropped = canDropResult
-                                    && !canHoldResult(response.body().length, responseAccount, requestClass);
+                            boolean dropped =
+                                    canDropResult && !HttpMemory.canHoldResult(response.body().length, responseAccount);
                             nextRequestDelayNs = requestClass == RequestClass.ANONYMOUS
-                                    ? limitAnonymousResponse(context, dropped ? 0 : response.body().length)
+                                    ? limitAnonymousResponse(context, response.body().length)
                                     : 0;
                             writeResponse(
                                     context,
+                                    requestClass,
                                     responseAccount,
                                     dropped
                                             ? HttpMemory.createDroppedResultResponse()
@@ -266,10 +280,16 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 });
     }
 
-    private boolean canHoldResult(int bodyBytes, UnsentByteLimit.Account responseAccount, RequestClass requestClass) {
-        return requestClass == RequestClass.ANONYMOUS
-                ? HttpMemory.canHoldAnonymousResult(bodyBytes, responseAccount, hasPipelined)
-                : HttpMemory.canHoldResult(bodyBytes, responseAccount);
+    /** A call retains its request's headers, and the positions that it has parsed from them. */
+    private static int estimateHeaderBytes(HttpRequest request) {
+        int byteCount = 0;
+        for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+            Map.Entry<CharSequence, CharSequence> header = headers.next();
+            byteCount += GatedRequestDecoder.HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + 2 * header.getValue().length();
+        }
+        return byteCount;
     }
 
     private long limitAnonymousResponse(ChannelHandlerContext context, int bodyBytes) {
@@ -292,19 +312,25 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     /** CompletableFuture.allOf would keep completed parts reachable. */
     private void releaseAfterParts(ApiResponse response, RequestClass requestClass, int requestBytes) {
-        AtomicInteger remainingCount =
-                new AtomicInteger(response.streamedParts().size() + 1);
+        int partCount = response.streamedParts().size();
+        if (partCount == 0) {
+            memory.addRequestBytes(requestClass, -requestBytes);
+            return;
+        }
+        memory.addBatchCalls(partCount);
+        AtomicInteger remainingCount = new AtomicInteger(partCount);
         Runnable countDown = () -> {
             if (remainingCount.decrementAndGet() == 0) {
+                memory.addBatchCalls(-partCount);
                 memory.addRequestBytes(requestClass, -requestBytes);
             }
         };
         response.streamedParts().forEach(part -> part.thenRun(countDown));
-        countDown.run();
     }
 
     private void writeResponse(
             ChannelHandlerContext context,
+            RequestClass requestClass,
             UnsentByteLimit.Account responseAccount,
             ApiResponse source,
             HttpVersion requestVersion,
@@ -315,7 +341,10 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         // HTTP/1.0 has no chunks, so closing the connection ends a streamed body.
         boolean chunked = streamed && !requestVersion.equals(HttpVersion.HTTP_1_0);
         boolean keepAlive = keepAliveRequested && (chunked || !streamed);
-        HttpResponse response = streamed
+        boolean sliced = requestClass == RequestClass.ANONYMOUS
+                && !omitBody
+                && source.body().length > SharedBodyWriter.SLICE_BYTES;
+        HttpResponse response = streamed || sliced
                 ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, source.status())
                 : new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1,
@@ -344,11 +373,19 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             isWatching = producer instanceof EventStream;
             if (isWatching && inputEnded) {
                 context.close();
+            } else if (isWatching) {
+                closeNotifyDelayer.releaseInput();
             }
         } else if (streamed) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.write(response);
             ChunkWriter.writeParts(context, responseAccount, source.streamedParts(), finishResponse::apply);
+        } else if (sliced) {
+            HttpUtil.setContentLength(response, source.body().length);
+            startWriting(context);
+            context.write(response);
+            new SharedBodyWriter(context, responseAccount, memory.getAnonymousBodies(), source.body(), finishResponse)
+                    .startWriting();
         } else {
             int bodyBytes = source.body().length;
             if (source.producer() == null) {
@@ -359,16 +396,23 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private ChannelFuture writeLastPart(ChannelHandlerContext context, Object lastPart, boolean keepAlive) {
+    private void startWriting(ChannelHandlerContext context) {
         state = State.WRITING;
         idleTimeoutNs = HttpPipeline.IDLE_TIMEOUT.toNanos();
         restartIdleTimeout(context);
+    }
+
+    private ChannelFuture writeLastPart(ChannelHandlerContext context, Object lastPart, boolean keepAlive) {
+        startWriting(context);
         ChannelFuture write = context.writeAndFlush(lastPart);
         return write.addListener(_ -> {
             if (!keepAlive || !write.isSuccess()) {
                 closeGracefully(context);
             } else if (nextRequestDelayNs > 0) {
                 context.executor().schedule(() -> serveNextMessage(context), nextRequestDelayNs, TimeUnit.NANOSECONDS);
+            } else if (closeNotifyDelayer.isWithholdingInput()) {
+                // This listener can run within the TLS handler.
+                context.executor().execute(() -> serveNextMessage(context));
             } else {
                 serveNextMessage(context);
             }
@@ -382,10 +426,14 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         nextRequestDelayNs = 0;
         state = State.IDLE;
         receivingRequest = false;
+        isWatching = false;
         if (!waitingMessages.isEmpty()) {
             serveMessage(context, waitingMessages.remove());
         }
         decoder.resumeDecoding();
+        if (state == State.IDLE) {
+            closeNotifyDelayer.releaseInput();
+        }
         if (inputEnded && state == State.IDLE) {
             context.close();
         }

@@ -18,6 +18,9 @@ final class HttpMemory {
     /** Bounds the work that abandoned requests leave behind. */
     private static final int MAX_OPERATOR_REQUEST_COUNT = 4096;
 
+    /** An estimate for the objects of one call of a batch, without its arguments. */
+    private static final int BATCH_CALL_BYTES = 512;
+
     // The other classes get these fractions of the calls' memory for sockets.
     private static final int OPERATOR_DIVISOR = 4;
     private static final int ANONYMOUS_DIVISOR = 8;
@@ -26,6 +29,7 @@ final class HttpMemory {
     private final UnsentByteLimit responses;
     private final UnsentByteLimit operatorResponses;
     private final UnsentByteLimit anonymousResponses;
+    private final SharedBodies anonymousBodies;
     private final InputLimit authenticatedInput;
     private final InputLimit anonymousInput;
     private final long maxRequestBytes;
@@ -38,6 +42,7 @@ final class HttpMemory {
         this.responses = new UnsentByteLimit(socketBytes);
         this.operatorResponses = new UnsentByteLimit(() -> socketBytes.getAsLong() / OPERATOR_DIVISOR);
         this.anonymousResponses = new UnsentByteLimit(() -> socketBytes.getAsLong() / ANONYMOUS_DIVISOR);
+        this.anonymousBodies = new SharedBodies(() -> socketBytes.getAsLong() / ANONYMOUS_DIVISOR);
         this.authenticatedInput = new InputLimit(() -> socketBytes.getAsLong() / OPERATOR_DIVISOR);
         this.anonymousInput = new InputLimit(() -> socketBytes.getAsLong() / ANONYMOUS_DIVISOR);
         this.maxRequestBytes = budget.getLimitBytes(HeapPool.HTTP_REQUESTS);
@@ -67,9 +72,8 @@ final class HttpMemory {
         return resultBytes <= ReplyFrame.MAX_SMALL_REPLY_BYTES || connection.canHoldLargeResult();
     }
 
-    /** A caller that pipelines need not read any response, so it must leave capacity for scrapers. */
-    static boolean canHoldAnonymousResult(int resultBytes, UnsentByteLimit.Account connection, boolean hasPipelined) {
-        return resultBytes <= ReplyFrame.MAX_SMALL_REPLY_BYTES || connection.canHoldLargeResult(hasPipelined);
+    SharedBodies getAnonymousBodies() {
+        return anonymousBodies;
     }
 
     UnsentByteLimit.Account openResponseAccount(Channel channel, RequestClass requestClass) {
@@ -78,6 +82,11 @@ final class HttpMemory {
             case OPERATOR -> operatorResponses.openAccount(channel);
             case ANONYMOUS -> anonymousResponses.openAccount(channel);
         };
+    }
+
+    /** Charges the calls of a batch, or releases them. */
+    synchronized void addBatchCalls(int deltaCallCount) {
+        requests.addBytes((long) BATCH_CALL_BYTES * deltaCallCount);
     }
 
     /** Charges one request, or releases it. A public route retains nothing of a request, and {@link HttpRouter} limits their number. */

@@ -2,8 +2,10 @@ package io.hotshard.server.http;
 
 import io.hotshard.api.Limits;
 import io.hotshard.server.admin.AdminPaths;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 
 /** Serves a router on HTTP/1.1 connections. */
@@ -24,6 +26,10 @@ public final class HttpPipeline {
         admission.addChannel(pipeline.channel());
         HttpConnectionHandler handler = new HttpConnectionHandler(router, admission);
         pipeline.addFirst(new HalfCloseFlusher());
+        ChannelHandlerContext tls = pipeline.context(SslHandler.class);
+        if (tls != null) {
+            pipeline.addBefore(tls.name(), null, handler.getCloseNotifyDelayer());
+        }
         // HttpServerCodec would fail a connection with a long pipeline, where backpressure is enough.
         pipeline.addLast(
                 new HttpConnectionHandler.ReadGate(),

@@ -15,6 +15,7 @@ import io.hotshard.client.core.EncodedCall;
 import io.hotshard.protocol.CallFlags;
 import io.hotshard.protocol.Fingerprints;
 import io.hotshard.protocol.HomeRedirect;
+import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class JsonCall {
 
     JsonCall(String functionName, List<String> requestIdTexts, byte[] argumentsJson, boolean isCancellation) {
         this.isCancellation = isCancellation;
-        this.functionName = functionName;
+        this.functionName = LogText.abbreviateName(functionName);
         this.requestIdTexts = requestIdTexts;
         this.argumentsJson = argumentsJson;
     }

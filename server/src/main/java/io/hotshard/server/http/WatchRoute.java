@@ -70,6 +70,10 @@ public final class WatchRoute {
     }
 
     private static void validateParameters(ApiRequest request) {
+        // Its connection would keep a permit of BodyLimiter for as long as the watch lasts.
+        if (request.body().length > BodyLimiter.MAX_SMALL_BODY_BYTES) {
+            throw new InvalidArgumentException("a watch takes no body; pass the parameter " + ARGUMENTS_PARAMETER);
+        }
         request.parameters().forEach((name, values) -> {
             if (!Set.of(ARGUMENTS_PARAMETER, INTERVAL_PARAMETER).contains(name) || values.size() > 1) {
                 throw new InvalidArgumentException("a watch takes one " + ARGUMENTS_PARAMETER + " and one "

@@ -71,12 +71,7 @@ public final class UnsentByteLimit {
          * capacity for other connections, and large results leave capacity for small ones.
          */
         public boolean canHoldLargeResult() {
-            return canHoldLargeResult(unsentBytes > 0);
-        }
-
-        /** With hasBacklog, the connection gets the share of one with unsent bytes. */
-        public boolean canHoldLargeResult(boolean hasBacklog) {
-            return !closed && usedBytes.get() < limitBytes.getAsLong() / 4 * (hasBacklog ? 2 : 3);
+            return !closed && usedBytes.get() < limitBytes.getAsLong() / 4 * (unsentBytes > 0 ? 2 : 3);
         }
 
         /** Charges deltaBytes, also above the limit, or releases them if negative. */

@@ -2,15 +2,19 @@ package io.hotshard.server.node;
 
 import io.hotshard.client.net.Transports;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.net.HandshakeLimit;
 import io.hotshard.server.net.InputLimit;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,7 @@ final class Listeners {
     private final @Nullable NodeTls tls;
     private final NodeLoops loops;
     private final InputLimit anonymousInput;
+    private final Map<EventLoop, HandshakeLimit> handshakeLimitsByLoop = new ConcurrentHashMap<>();
     private final List<Channel> serverChannels = new ArrayList<>();
 
     Listeners(@Nullable String bindHost, @Nullable NodeTls tls, NodeLoops loops, InputLimit anonymousInput) {
@@ -40,7 +45,10 @@ final class Listeners {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         if (tls != null) {
-                            tls.installServerHandlers(channel, anonymousInput);
+                            tls.installServerHandlers(
+                                    channel,
+                                    anonymousInput,
+                                    handshakeLimitsByLoop.computeIfAbsent(channel.eventLoop(), HandshakeLimit::new));
                         }
                         initializer.accept(channel, loops.getCurrentLoop());
                     }

@@ -173,6 +173,10 @@ public final class Node implements AutoCloseable {
         return platform.getTokens();
     }
 
+    public HttpAdmission getHttpAdmission() {
+        return httpAdmission;
+    }
+
     public HttpCallMonitor getHttpCallMonitor() {
         return httpCallMonitor;
     }

@@ -5,6 +5,7 @@ import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.net.HandshakeLimit;
 import io.hotshard.server.net.InputLimit;
 import io.hotshard.server.net.TlsInputMeter;
 import io.netty.channel.Channel;
@@ -89,10 +90,16 @@ public final class NodeTls {
         return caCertificate;
     }
 
-    void installServerHandlers(Channel channel, InputLimit anonymousInput) {
+    void installServerHandlers(Channel channel, InputLimit anonymousInput, HandshakeLimit handshakes) {
         SslHandler handler = createServerHandler(channel);
         channel.pipeline()
-                .addLast(new TlsInputMeter(anonymousInput.openAccount(channel), handler.handshakeFuture()), handler);
+                .addLast(
+                        new TlsInputMeter(
+                                anonymousInput.openAccount(channel),
+                                handler.handshakeFuture(),
+                                handshakes::returnPermit),
+                        handshakes.createGate(),
+                        handler);
     }
 
     SslHandler createServerHandler(Channel channel) {

@@ -35,7 +35,7 @@ class HttpAdmissionTest {
 
     private final HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(32 << 20), 14 << 20);
-    private final HttpAdmission admission = new HttpAdmission(new ConnectionLimit(10_000), budget);
+    private HttpAdmission admission = new HttpAdmission(new ConnectionLimit(10_000), budget);
     /** Every call of a batch ends with this. */
     private final CompletableFuture<byte[]> line = new CompletableFuture<>();
 
@@ -76,6 +76,8 @@ class HttpAdmissionTest {
 
     @Test
     void holdsLargeBodyPermitUntilBatchEnds() {
+        // Only the permits may refuse a batch.
+        admission = new HttpAdmission(new ConnectionLimit(10_000), MemoryBudget.createDefault());
         String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 1);
         for (int index = 0; index < BodyLimiter.MAX_LARGE_BODY_COUNT; index++) {
             assertNull(createPeer().sendRequest(BATCH, body, AUTHORIZATION));

@@ -3,12 +3,17 @@ package io.hotshard.server.http;
 import static io.hotshard.server.http.HttpPeer.formatRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Catalog;
+import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.SocketPool;
 import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.net.ConnectionLimit;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,14 +27,21 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests without a token, and those of operators, take bounded memory and none of the capacity for calls. */
@@ -156,7 +168,85 @@ final class RequestClassTest {
         }
         assertServesCallsAndProbes();
         assertEquals(
-                429, createPeer().sendRequest("GET /large", "", authorization).status());
+                authorization.equals(AUTHORIZATION) ? 429 : 200,
+                createPeer().sendRequest("GET /large", "", authorization).status());
+    }
+
+    @Test
+    void closesReadersOfOldestBodiesWithoutToken() {
+        router.addRoute(
+                HttpMethod.GET,
+                "/new",
+                Access.PUBLIC,
+                _ -> completedFuture(new ApiResponse(HttpResponseStatus.OK, "text/plain", new byte[LARGE_BYTES])));
+        for (int index = 0; index < 200; index++) {
+            createNonReadingPeer().sendRequest("GET /new", "");
+        }
+        long heldBytes = LARGE_BYTES
+                * peers.stream().filter(peer -> peer.channel.isOpen()).count();
+        assertTrue(heldBytes < budget.getLimitBytes(SocketPool.HTTP_RESPONSES) / 4, "heldBytes=" + heldBytes);
+        assertTrue(!peers.getFirst().channel.isOpen() && peers.getLast().channel.isOpen());
+        assertTrue(admission.hasUnreadPublicBodies());
+        assertEquals(
+                LARGE_BYTES, createPeer().sendRequest("GET /new", "").body().length());
+    }
+
+    @Test
+    void sendsSharedBodyIntactAndReleasesIt() {
+        String body = IntStream.range(0, 200_000).mapToObj(Integer::toString).collect(Collectors.joining());
+        ApiResponse response =
+                new ApiResponse(HttpResponseStatus.OK, "text/plain", body.getBytes(StandardCharsets.UTF_8));
+        router.addRoute(HttpMethod.GET, "/text", Access.PUBLIC, _ -> completedFuture(response));
+        HttpPeer peer = createPeer();
+        peer.sendText(formatRequest("GET /text", "").repeat(2));
+
+        assertEquals(body, peer.readResponse().body());
+        assertEquals(body, peer.readResponse().body());
+        assertFalse(admission.hasUnreadPublicBodies());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64, 0", "1, 1000"})
+    void chargesCallsAndHeadersOfBatch(int callCount, int headerCount) {
+        CompletableFuture<byte[]> line = new CompletableFuture<>();
+        router.addRoute(
+                HttpMethod.POST,
+                FunctionRoutes.BATCH_PATH,
+                Access.APPLICATION,
+                _ -> completedFuture(ApiResponse.createJsonLines(Collections.nCopies(callCount, line))));
+        createPeer().sendRequest("POST /v1/functions", "", "a: b\r\n".repeat(headerCount) + AUTHORIZATION);
+        long usedBytes = budget.getHeap().getUsedBytes(HeapPool.HTTP_REQUESTS);
+        assertTrue(usedBytes >= 400L * callCount + 100L * headerCount, "usedBytes=" + usedBytes);
+
+        line.complete(new byte[1]);
+        // An account reports small changes late.
+        assertTrue(budget.getHeap().getUsedBytes(HeapPool.HTTP_REQUESTS) <= 1024);
+    }
+
+    @Test
+    void refusesWatchThatWouldKeepLargeBodyPermit() throws IOException {
+        new WatchRoute(
+                        () -> new FrontEndSchemas(new Catalog(new LargeResultTest())),
+                        Assertions::fail,
+                        budget.getHeap())
+                .addTo(router);
+        String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 1);
+        HttpPeer.Response response =
+                createPeer().sendRequest("GET /v1/watch/listSeats?arguments=%7B%22hallId%22:1%7D", body, AUTHORIZATION);
+
+        assertEquals("INVALID_ARGUMENT", response.parseJson().get("error").asText());
+        assertEquals(
+                BodyLimiter.MAX_LARGE_BODY_COUNT, router.getLargeBodyPermits().availablePermits());
+    }
+
+    @Test
+    void abbreviatesUnknownFunctionName() {
+        JsonCall call = new JsonCall("x".repeat(1_000_000), List.of(), new byte[0], false);
+        Catalog catalog = new Catalog(new LargeResultTest());
+
+        String message = assertThrows(HotshardException.class, () -> call.encodeCall(catalog))
+                .getMessage();
+        assertTrue(message.length() < 200 && call.toString().length() < 200);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.net.HandshakeLimit;
 import io.hotshard.server.net.InputLimit;
 import io.hotshard.server.net.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
@@ -74,7 +75,7 @@ final class TlsInputLimitTest {
     private EmbeddedChannel createServer() {
         EmbeddedChannel server = new EmbeddedChannel();
         channels.add(server);
-        tls.installServerHandlers(server, limit);
+        tls.installServerHandlers(server, limit, new HandshakeLimit(server.eventLoop()));
         return server;
     }
 
