@@ -10,7 +10,12 @@ import java.util.ArrayDeque;
  * other shards pass too. See journal/bugs/network/slow-link-causes-elections.md.
  */
 final class FrameSender {
+    /** The first windows of several shards must pass a slow link within the election timeout. */
+    private static final int INITIAL_WINDOW_BYTES = 64 * 1024;
+
+    /** A delay does not shrink the window below this, since it can also come from a busy follower. */
     private static final int MIN_WINDOW_BYTES = 128 * 1024;
+
     private static final int PROBE_BYTES = 8 * 1024;
     private static final int MAX_FRAGMENT_BYTES = 512 * 1024;
 
@@ -37,7 +42,7 @@ final class FrameSender {
 
     private long frameId;
     private long unacknowledgedBytes;
-    private long windowBytes = MIN_WINDOW_BYTES;
+    private long windowBytes = INITIAL_WINDOW_BYTES;
     private long baseRoundTripNs = Long.MAX_VALUE;
     /** The minimum of the consecutive round trips with an excessive delay at the minimum window, or Long.MAX_VALUE. */
     private long minExcessiveRoundTripNs = Long.MAX_VALUE;
@@ -152,8 +157,9 @@ final class FrameSender {
 
     private void sendQueuedFrames() {
         int fragmentBytes = (int) Math.min(windowBytes / 4, MAX_FRAGMENT_BYTES);
+        int maxWholeFrameBytes = Math.max(fragmentBytes, MIN_WINDOW_BYTES / 4);
         while (!queuedFrames.isEmpty()) {
-            if (frameOffset == 0 && Frames.countBytes(queuedFrames.element()) <= fragmentBytes) {
+            if (frameOffset == 0 && Frames.countBytes(queuedFrames.element()) <= maxWholeFrameBytes) {
                 context.sendFrame(nodeId, queuedFrames.remove());
             } else if (unacknowledgedBytes + fragmentBytes <= windowBytes) {
                 sendFragment(fragmentBytes);

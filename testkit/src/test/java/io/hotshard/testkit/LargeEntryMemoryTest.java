@@ -158,7 +158,11 @@ final class LargeEntryMemoryTest {
         BooleanSupplier isCharged =
                 () -> leaderNode.getHeapBudget().getUsedBytes(HeapPool.OUTGOING_PEER_FRAMES) > 8 << 20;
         follower.openReplica();
-        large.cluster.getEvents().runUntil(isCharged, TIMEOUT_MS, large.cluster::describeShards);
+        // The growing steps of runUntil can skip the whole transfer.
+        for (long elapsedMs = 0; !isCharged.getAsBoolean(); elapsedMs++) {
+            assertTrue(elapsedMs < TIMEOUT_MS, large.cluster::describeShards);
+            large.cluster.runFor(1);
+        }
 
         AtomicInteger fragmentCount = new AtomicInteger();
         large.cluster.getNetwork().setFrameFilter((_, receiver, frame) -> {

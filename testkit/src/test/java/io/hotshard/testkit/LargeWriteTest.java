@@ -37,6 +37,18 @@ final class LargeWriteTest {
     @ParameterizedTest(name = "megabitsPerSecond={0}")
     @ValueSource(ints = {10, 30, 100, 300})
     void keepsLeadersOfAllShardsOnSlowLinks(int megabitsPerSecond) {
+        assertWritesKeepTerms(megabitsPerSecond);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the minimum window takes longer than the election timeout to send",
+            withExceptions = AssertionFailedError.class)
+    void keepsLeadersOnLinksOfFiveMegabits() {
+        assertWritesKeepTerms(5);
+    }
+
+    private void assertWritesKeepTerms(int megabitsPerSecond) {
         cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 1, megabitsPerSecond));
         List<Long> terms = listTerms();
 
@@ -46,20 +58,8 @@ final class LargeWriteTest {
     }
 
     @ParameterizedTest(name = "megabitsPerSecond={0}")
-    @ValueSource(ints = {30, 100, 300})
+    @ValueSource(ints = {7, 10, 15, 20, 30, 100, 300})
     void keepsLeadersWhileAllShardsSaturateSlowLinks(int megabitsPerSecond) {
-        assertSaturationKeepsTerms(megabitsPerSecond);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the minimum windows of two shards take longer than the election timeout to send",
-            withExceptions = AssertionFailedError.class)
-    void keepsLeadersWhileAllShardsSaturateLinksOfTenMegabits() {
-        assertSaturationKeepsTerms(10);
-    }
-
-    private void assertSaturationKeepsTerms(int megabitsPerSecond) {
         cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 1, megabitsPerSecond));
         List<Long> terms = listTerms();
 
