@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HandshakeLimit {
     /** The permits that accumulate. So many handshakes can await their authentication without a delay. */
-    public static final int MAX_PERMIT_COUNT = 2_000;
+    public static final int MAX_PERMIT_COUNT = 10_000;
 
-    /** One permit accrues in this time. A handshake takes about a quarter of it. */
-    private static final long PERMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** One permit accrues in this time. A handshake with the certificates of init takes about a quarter of it. */
+    public static final long PERMIT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(250);
 
     /** Bounds the time for which waiting handshakes keep the loop from its other sockets. */
     private static final int MAX_RESUMED_COUNT_PER_TASK = 16;

@@ -11,6 +11,7 @@ import io.hotshard.server.net.HandshakeLimit;
 import io.hotshard.server.net.InputLimit;
 import io.hotshard.server.net.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -59,12 +60,12 @@ final class HandshakeLimitTest {
 
     @Test
     void delaysHandshakesAfterManyWithoutAuthentication() {
-        exhaustPermits();
+        takePermits(HandshakeLimit.MAX_PERMIT_COUNT);
         List<EmbeddedChannel> servers =
                 Stream.generate(() -> startHandshake(FLOOD_ADDRESS)).limit(30).toList();
         assertEquals(0, servers.stream().filter(HandshakeLimitTest::hasAnswered).count());
 
-        advanceTime(10);
+        accruePermits(10);
         assertEquals(
                 servers.subList(0, 10),
                 servers.stream().filter(HandshakeLimitTest::hasAnswered).toList());
@@ -72,43 +73,42 @@ final class HandshakeLimitTest {
 
     @Test
     void neverDelaysClientsThatAuthenticate() {
-        for (int index = 0; index < 2 * HandshakeLimit.MAX_PERMIT_COUNT; index++) {
+        takePermits(HandshakeLimit.MAX_PERMIT_COUNT - 1);
+        for (int index = 0; index < 100; index++) {
             EmbeddedChannel server = startHandshake(FLOOD_ADDRESS);
             assertTrue(hasAnswered(server), "index=" + index);
             TlsInputMeter.removeFromChannel(server);
-            channels.removeLast().finishAndReleaseAll();
         }
     }
 
     @Test
     void servesOtherAddressBeforeBacklogOfFlood() {
-        exhaustPermits();
+        takePermits(HandshakeLimit.MAX_PERMIT_COUNT);
         for (int index = 0; index < 100; index++) {
             startHandshake(FLOOD_ADDRESS);
         }
         EmbeddedChannel other = startHandshake("127.0.0.3");
         assertFalse(hasAnswered(other));
 
-        advanceTime(2);
+        accruePermits(2);
         assertTrue(hasAnswered(other));
     }
 
     @Test
     void spendsNoPermitOnConnectionThatClosedWhileWaiting() {
-        exhaustPermits();
+        takePermits(HandshakeLimit.MAX_PERMIT_COUNT);
         for (int index = 0; index < 100; index++) {
             startHandshake(FLOOD_ADDRESS).finishAndReleaseAll();
         }
         EmbeddedChannel server = startHandshake(FLOOD_ADDRESS);
 
-        advanceTime(1);
+        accruePermits(1);
         assertTrue(hasAnswered(server));
     }
 
-    private void exhaustPermits() {
-        for (int index = 0; index < HandshakeLimit.MAX_PERMIT_COUNT; index++) {
-            assertTrue(hasAnswered(startHandshake(FLOOD_ADDRESS)));
-            channels.removeLast().finishAndReleaseAll();
+    private void takePermits(int permitCount) {
+        for (int index = 0; index < permitCount; index++) {
+            assertTrue(new EmbeddedChannel(limit.createGate()).writeInbound(Unpooled.EMPTY_BUFFER));
         }
     }
 
@@ -131,8 +131,8 @@ final class HandshakeLimitTest {
         return !server.outboundMessages().isEmpty();
     }
 
-    private void advanceTime(int durationMs) {
-        timerChannel.advanceTimeBy(durationMs, TimeUnit.MILLISECONDS);
+    private void accruePermits(int permitCount) {
+        timerChannel.advanceTimeBy(permitCount * HandshakeLimit.PERMIT_INTERVAL_NS, TimeUnit.NANOSECONDS);
         timerChannel.runPendingTasks();
     }
 }
