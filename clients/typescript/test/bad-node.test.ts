@@ -130,6 +130,21 @@ test("answers small calls while large ones wait for an unavailable shard", async
   assert.deepEqual(await client.call("f", {}, { timeoutMs: 60_000 }), RESULT);
 });
 
+test(
+  "answers a large call while others wait for an unavailable shard",
+  { todo: "expected to fail: the waiting calls take all connections for large calls" },
+  async (context) => {
+    const ignoreWaitingCalls: Responder = (response, body) =>
+      JSON.stringify(body).includes("waiting") || sendResults(response, body);
+    const client = await startClient(context, [ignoreWaitingCalls], { timeoutMs: 600_000, attemptTimeoutMs: 600_000 });
+    for (let index = 0; index < 300; index++) {
+      client.call("f", { waiting: "x".repeat(1100) }).catch(() => undefined);
+    }
+
+    assert.deepEqual(await client.call("f", { served: "x".repeat(1100) }, { timeoutMs: 3_000 }), RESULT);
+  },
+);
+
 test("a change feed skips the nodes that lack its token", async (context) => {
   let requestCount = 0;
   const refuseTwice: Responder = (response, body) =>

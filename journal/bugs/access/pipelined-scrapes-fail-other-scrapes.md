@@ -8,6 +8,6 @@
 
 **Fix.** A connection without a token that has pipelined gets that half. All 59 other scrapes then passed.
 
-**Cost.** None. By the code, callers that do not pipeline and keep their receive windows small can still fill the memory, since a scraper has no identity.
+**Cost.** None. Callers that did not pipeline could still fill the memory, so [another fix](unread-scrapes.md) has replaced this one.
 
 **Test.** `RequestClassTest.servesScrapeDespiteUnreadResponsesOfPipelinedScrapes`.

@@ -25,7 +25,12 @@ for 1 s, which was not measured.
 **Rejected by reasoning.** One window for each connection would have to wake replicas on other threads, and the two directions would
 still mistake each other's queues for distance.
 
-**Still open.** A window is at least 128 KiB, which takes 105 ms at 10 Mbit/s. Two shards that start together on such a link can cause an election.
+**The first window** was 128 KiB, which takes 105 ms at 10 Mbit/s, so two shards that started together caused an election. It is now 64 KiB, and two shards
+keep their leaders at 7 Mbit/s. Frames above 32 KiB need one more round trip after an election. With 32 KiB, that case passed at 5 Mbit/s, but the one below did not.
+
+**Still open.** A delay shrinks no window below 128 KiB, so lasting large writes cause elections at 5 Mbit/s. A sender cannot tell a slow link from a busy follower,
+and a lower minimum would throttle a hot shard when it is busiest.
 
 **Tests.** `LargeWriteTest.keepsLeadersWhileAllShardsSaturateSlowLinks`, whose case of 100 Mbit/s fails without the fix.
-`keepsLeadersWhileAllShardsSaturateLinksOfTenMegabits` is expected to fail.
+`keepsLeadersOnLinksOfFiveMegabits` is expected to fail.
+`LargeEntryMemoryTest.keepsNoUnchargedFrameForPausedFollower` now looks for its transfer each millisecond, since its growing steps skipped it.

@@ -16,8 +16,8 @@ either could be passed by a frame of 32 MiB.
 
 A refused frame counts as `SEND_QUEUE_FULL`, like one above the water mark, so senders needed no change.
 
-**Cost.** A promise and four counter updates for each frame, which was not measured. While dozens of slow peers hold all 128 MiB, frames
-above 64 KiB are dropped for every peer.
+**Cost.** A promise and four counter updates for each frame, which was not measured. Dozens of slow peers could
+[hold all 128 MiB](slow-peers-fill-send-pool.md).
 
 **Rejected by reasoning.** The clients' `UnsentByteLimit` treats any unsent byte as a backlog, and a healthy peer has some until each
 flush. A single limit without thresholds would let four slow peers stop all heartbeats.

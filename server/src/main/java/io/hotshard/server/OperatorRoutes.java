@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class OperatorRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorRoutes.class);
     private static final long RESET_TIMEOUT_MS = 20_000;
-    /** Also the time that a scraper has to read its response while others leave theirs unread. */
+    /** Applies while scrapers leave their responses unread. */
     private static final long REUSED_METRICS_LIFETIME_MS = 5_000;
 
     private final Node node;
