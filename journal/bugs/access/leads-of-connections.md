@@ -9,6 +9,7 @@ Models' independent tests left these leads.
 | A token on a public route keeps its limits after a revocation | [Fixed before](revoked-token-on-public-route.md) |
 | A restored node serves rows to a revoked token | [Fixed before](backup-session-without-leader.md) |
 | A full list of tokens prevents a rotation | Fixed before: `TokenList` leaves space for it |
+| Replaced jars stay in the heap | Not reproduced. After 4, 9 and 14 deploys of a jar that expands to 60 MiB, a node had two class loaders and 89 MB live. |
 | Formatting the metrics of hundreds of replicas delays calls | Open; see below |
 
 One node led 500 shards on four shared cores. A scrape had 48 MB and took 2 s, with young collections of up to 140 ms. The slowest call took 0.7 to 1.8 s during scrapes, and 0.4 to 0.7 s without.
