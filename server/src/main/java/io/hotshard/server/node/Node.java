@@ -61,7 +61,10 @@ public final class Node implements AutoCloseable {
     private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
     /** A forwarded call ends within the client's timeout, and its response must then reach the socket. */
     private static final Duration HTTP_DRAIN_TIMEOUT =
-            ClientOptions.DEFAULT.timeout().plusSeconds(1);
+            ClientOptions.DEFAULT.timeout().plusMillis(200);
+
+    /** What remains of WITNESS_WRITE_TIMEOUT after the longest other steps, so that the process exits within 12 s. */
+    private static final Duration MIN_WITNESS_WRITE_TIMEOUT = Duration.ofMillis(200);
 
     private static final Duration WITNESS_WRITE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -320,17 +323,26 @@ public final class Node implements AutoCloseable {
             runtime.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
         }
         long timeoutMs = platform.getConfig().getSetting(Setting.DRAIN_TIMEOUT_MS);
+        long handoverDeadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
         // A blocked loop gives no status.
         BooleanSupplier isLeading = () -> collectStatus()
                 .thenApply(status -> status.shards().stream().anyMatch(Node::isHandoverPossible))
-                .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(true, handoverDeadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
                 .join();
         waitWhile("leading", isLeading, Duration.ofMillis(timeoutMs));
         httpAdmission.stopAdmitting();
-        waitWhile("serving HTTP requests", httpAdmission::hasActiveRequests, HTTP_DRAIN_TIMEOUT);
+        long httpDeadlineNs = handoverDeadlineNs + HTTP_DRAIN_TIMEOUT.toNanos();
+        waitWhile(
+                "serving HTTP requests",
+                httpAdmission::hasActiveRequests,
+                Duration.ofNanos(httpDeadlineNs - System.nanoTime()));
         AtomicBoolean isStoring = new AtomicBoolean(true);
         runtime.storeWitnessRecords(() -> isStoring.set(false));
-        waitWhile("storing the positions of shards", isStoring::get, WITNESS_WRITE_TIMEOUT);
+        long witnessTimeoutNs = Math.clamp(
+                httpDeadlineNs - System.nanoTime(),
+                MIN_WITNESS_WRITE_TIMEOUT.toNanos(),
+                WITNESS_WRITE_TIMEOUT.toNanos());
+        waitWhile("storing the positions of shards", isStoring::get, Duration.ofNanos(witnessTimeoutNs));
     }
 
     private static void waitWhile(String activity, BooleanSupplier isActive, Duration timeout) {
