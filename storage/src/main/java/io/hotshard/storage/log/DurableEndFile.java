@@ -46,7 +46,8 @@ final class DurableEndFile {
     /** The log must be durable through end. */
     void writeEnd(FileSystem files, End end) throws IOException {
         if (file == null) {
-            file = files.createFile(NAME);
+            // A full disk might not return the space of a truncated file.
+            file = files.listFiles().contains(NAME) ? files.openFile(NAME) : files.createFile(NAME);
             files.syncDirectory();
         }
         ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);

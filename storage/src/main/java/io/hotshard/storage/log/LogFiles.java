@@ -10,6 +10,9 @@ import java.util.regex.Pattern;
 final class LogFiles {
     static final int PAGE_BYTES = 4096;
 
+    /** With less usable space, a file system can refuse even a small file. */
+    static final int MIN_USABLE_BYTES = 1024 * 1024;
+
     private static final String SEGMENT_PREFIX = "log-";
     private static final Pattern SEGMENT_NAME = Pattern.compile(SEGMENT_PREFIX + "[0-9]{1,18}");
 

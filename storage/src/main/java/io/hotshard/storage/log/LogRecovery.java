@@ -19,8 +19,22 @@ import org.jspecify.annotations.Nullable;
  * is damaged too: that file is written between two groups, so a crash cannot tear both.
  */
 final class LogRecovery {
-    /** What a log continues from. */
-    record Result(LogIndex index, byte @Nullable [] hardState, boolean damaged, long nextFileNumber) {}
+    /**
+     * What a log continues from.
+     *
+     * @param continuedFile the last segment's file, if it takes the next records
+     * @param spareFiles files that hold only zeros
+     */
+    record Result(
+            LogIndex index,
+            byte @Nullable [] hardState,
+            boolean damaged,
+            long nextFileNumber,
+            @Nullable SegmentFile continuedFile,
+            List<SegmentFile> spareFiles) {}
+
+    /** Space for the entries with which several terms start. */
+    private static final int MIN_CONTINUATION_BYTES = 2048;
 
     private record StoredSegment(String fileName, SegmentHeader header) {}
 
@@ -39,8 +53,9 @@ final class LogRecovery {
         this.files = files;
     }
 
-    static Result recoverLog(FileSystem files) throws IOException {
-        return new LogRecovery(files).recover();
+    /** If keepsSpace is true, an intact log overwrites its unused space with zeros, since it might not get that space back. */
+    static Result recoverLog(FileSystem files, boolean keepsSpace) throws IOException {
+        return new LogRecovery(files).recover(keepsSpace);
     }
 
     /** Returns whether the first segment follows an entry. Changes no file. */
@@ -70,7 +85,7 @@ final class LogRecovery {
                 recovery.index.getPinnedEntries());
     }
 
-    private Result recover() throws IOException {
+    private Result recover(boolean keepsSpace) throws IOException {
         List<String> fileNames = listSegmentNames();
         VoteFile vote = VoteFile.read(files);
         boolean intact = replayLog(fileNames, vote);
@@ -78,9 +93,14 @@ final class LogRecovery {
             // The repair erases the evidence, and a crash may follow before the caller has acted on it.
             new VoteFile(vote.hardState(), true).write(files);
         }
-        sealLastSegment();
+        boolean reusesFiles = keepsSpace
+                && intact
+                && !index.getSegments().isEmpty()
+                && getLastSegment().getSequence() != SegmentHeader.FORMATTED_SEQUENCE;
+        SegmentFile continuedFile = sealLastSegment(reusesFiles);
         truncateSegments();
-        deleteUnusedFiles(fileNames, intact);
+        List<SegmentFile> spareFiles =
+                releaseUnusedFiles(fileNames, intact, reusesFiles ? SpareFiles.MIN_FILE_COUNT : 0);
         if (!intact || durableEndDamaged) {
             // The repaired log uses the lost sequences again, and a torn file would make the next torn group look
             // damaged.
@@ -89,7 +109,8 @@ final class LogRecovery {
         long lastFileNumber =
                 fileNames.stream().mapToLong(LogFiles::parseFileNumber).max().orElse(0);
         boolean damaged = !intact || (vote != null && vote.logDamaged());
-        return new Result(index, vote == null ? null : vote.hardState(), damaged, lastFileNumber + 1);
+        return new Result(
+                index, vote == null ? null : vote.hardState(), damaged, lastFileNumber + 1, continuedFile, spareFiles);
     }
 
     private List<String> listSegmentNames() throws IOException {
@@ -209,23 +230,35 @@ final class LogRecovery {
 
     /**
      * Cuts off what follows the last intact record, and writes the last group again. A sync alone would not do: after
-     * a failed fsync Linux keeps the unwritten pages in its cache and regards them as clean.
+     * a failed fsync Linux keeps the unwritten pages in its cache and regards them as clean. Returns the file if canContinue
+     * is true and it has room, which then holds zeros.
      */
-    private void sealLastSegment() throws IOException {
+    private @Nullable SegmentFile sealLastSegment(boolean canContinue) throws IOException {
         if (index.getSegments().isEmpty()) {
-            return;
+            return null;
         }
         int endOffset = getLastSegment().getEndOffset();
         try (OpenFile file = files.openFile(getLastSegment().getFileName())) {
             file.write(lastGroupOffset, ByteBuffer.wrap(lastGroup.toByteArray()));
+            if (canContinue && file.getSize() - endOffset >= MIN_CONTINUATION_BYTES) {
+                return eraseFile(getLastSegment().getFileName(), file, endOffset);
+            }
             file.truncate(endOffset);
             file.sync();
+            return null;
         }
+    }
+
+    private static SegmentFile eraseFile(String fileName, OpenFile file, int startOffset) throws IOException {
+        int sizeBytes = Math.toIntExact(file.getSize());
+        SpareFiles.writeZeros(file, startOffset, sizeBytes);
+        return new SegmentFile(fileName, true, sizeBytes);
     }
 
     /** Cuts off the records of earlier segments in reused files, whose age is no longer known. */
     private void truncateSegments() throws IOException {
-        for (Segment segment : index.getSegments()) {
+        List<Segment> segments = index.getSegments();
+        for (Segment segment : segments.subList(0, Math.max(0, segments.size() - 1))) {
             try (OpenFile file = files.openFile(segment.getFileName())) {
                 if (file.getSize() > segment.getEndOffset()) {
                     file.truncate(segment.getEndOffset());
@@ -234,20 +267,33 @@ final class LogRecovery {
         }
     }
 
-    /** Spare files go too, because a torn write can have left records in them whose sequence is used again. */
-    private void deleteUnusedFiles(List<String> fileNames, boolean intact) throws IOException {
+    /**
+     * Returns up to maxSpareCount erased files, and deletes the others. A torn write can have left records in a spare file
+     * whose sequence is used again.
+     */
+    private List<SegmentFile> releaseUnusedFiles(List<String> fileNames, boolean intact, int maxSpareCount)
+            throws IOException {
         List<String> usedFileNames =
                 index.getSegments().stream().map(Segment::getFileName).toList();
         List<String> unusedFileNames =
                 fileNames.stream().filter(name -> !usedFileNames.contains(name)).toList();
         // After damage, a file that the log does not use can still have been part of it.
         ConversionFile.completeConversions(files, intact ? unusedFileNames : List.of());
+        List<SegmentFile> spareFiles = new ArrayList<>();
         for (String fileName : listSegmentNames()) {
-            if (!usedFileNames.contains(fileName)) {
+            if (!usedFileNames.contains(fileName)
+                    && !(spareFiles.size() < maxSpareCount && tryAddSpareFile(fileName, spareFiles))) {
                 files.deleteFile(fileName);
             }
         }
         files.syncDirectory();
+        return spareFiles;
+    }
+
+    private boolean tryAddSpareFile(String fileName, List<SegmentFile> spareFiles) throws IOException {
+        try (OpenFile file = files.openFile(fileName)) {
+            return file.getSize() >= MIN_CONTINUATION_BYTES && spareFiles.add(eraseFile(fileName, file, 0));
+        }
     }
 
     private Segment getLastSegment() {

@@ -40,6 +40,13 @@ final class SegmentWriter {
         writeRecord(header.toRecord());
     }
 
+    /** Continues a recovered segment, whose file holds only zeros from endOffset on. */
+    void continueSegment(FileSystem files, SegmentFile segmentFile, int endOffset) throws IOException {
+        file = files.openFile(segmentFile.name());
+        bufferOffset = endOffset;
+        prewrittenBytes = segmentFile.writtenBytes();
+    }
+
     void writeRecord(LogRecord record) throws IOException {
         if (record.offset() != bufferOffset + buffer.position() || record.startsGroup() == groupOpen) {
             throw new IllegalStateException("record with offset=" + record.offset() + " startsGroup="

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A log in segment files. A segment is append-only: a truncation is one more record, and each opening starts a new
- * segment, so no offset of a segment is ever written with two different records.
+ * segment, so no offset of a segment is ever written with two different records. On a full disk, an opening instead continues
+ * the last segment, after it has durably erased all that follows the intact records.
  *
  * <p>The shard thread decides where each record goes and queues the write. One task at a time performs all queued
  * writes as a group, with one fdatasync.
@@ -82,7 +83,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** The index through which the current entries are durable when the running task completes. */
     private long writingIndex;
 
-    private SegmentedLog(Disk disk, int segmentBytes, long secret, LogRecovery.Result recovered) throws IOException {
+    private SegmentedLog(Disk disk, int segmentBytes, long secret, boolean isDiskFull, LogRecovery.Result recovered)
+            throws IOException {
         this.disk = disk;
         this.segmentBytes = segmentBytes;
         writer = new SegmentWriter(segmentBytes);
@@ -98,6 +100,20 @@ public final class SegmentedLog implements Log, AutoCloseable {
         durableIndex = index.getLastIndex();
         releasedIndex = durableIndex;
         evictedIndex = durableIndex;
+        if (isDiskFull) {
+            spareFiles.adoptFiles(recovered.spareFiles());
+        }
+        SegmentFile continuedFile = recovered.continuedFile();
+        if (continuedFile == null) {
+            startFirstSegment(secret);
+        } else {
+            lastSequence = getLastSegment().getSequence();
+            writer.continueSegment(
+                    disk.getFileSystem(), continuedFile, getLastSegment().getEndOffset());
+        }
+    }
+
+    private void startFirstSegment(long secret) throws IOException {
         List<Segment> formattedSegments = List.of();
         if (index.getSegments().isEmpty() || getLastSegment().getSequence() == SegmentHeader.FORMATTED_SEQUENCE) {
             formattedSegments = index.getSegments();
@@ -133,7 +149,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
      * @param secret a number that clients cannot predict; only the first opening of a directory uses it
      */
     public static SegmentedLog open(Disk disk, int segmentBytes, long secret) throws IOException {
-        return new SegmentedLog(disk, segmentBytes, secret, LogRecovery.recoverLog(disk.getFileSystem()));
+        FileSystem files = disk.getFileSystem();
+        boolean isDiskFull = files.getUsableBytes() < Math.min(segmentBytes, LogFiles.MIN_USABLE_BYTES);
+        return new SegmentedLog(disk, segmentBytes, secret, isDiskFull, LogRecovery.recoverLog(files, isDiskFull));
     }
 
     /** Returns whether a closed log lacks its first entries, and so needs a checkpoint. Blocks. */

@@ -22,7 +22,7 @@ import java.util.Set;
  */
 final class SpareFiles {
     /** One file can be taken while a background step holds the other. */
-    private static final int MIN_FILE_COUNT = 2;
+    static final int MIN_FILE_COUNT = 2;
 
     private static final int MAX_FILE_COUNT = 12;
 
@@ -76,9 +76,17 @@ final class SpareFiles {
         this.prewriteCreditBytes = (long) MIN_FILE_COUNT * segmentBytes;
     }
 
-    /** Returns a fully prewritten file, if the disk has room. Blocks. */
+    /** Takes the files that an opening on a full disk has kept, and creates none until a segment ends. */
+    void adoptFiles(List<SegmentFile> files) {
+        files.forEach(this::addFile);
+        diskNearlyFull = true;
+    }
+
+    /** Returns an adopted file, or else a fully prewritten one if the disk has room. Blocks. */
     SegmentFile createFirstFile() throws IOException {
-        SegmentFile file = prewrite(disk.getFileSystem(), allocateName(), segmentBytes);
+        SegmentFile file = spareFiles.isEmpty()
+                ? prewrite(disk.getFileSystem(), allocateName(), segmentBytes)
+                : spareFiles.removeFirst();
         reusableFileNames.add(file.name());
         return file;
     }
@@ -211,18 +219,22 @@ final class SpareFiles {
         int writtenBytes = spare.writtenBytes();
         try (OpenFile file = spare.created() ? files.openFile(spare.name()) : files.createFile(spare.name())) {
             if (writtenBytes < targetBytes && files.getUsableBytes() >= 2L * segmentBytes) {
-                while (writtenBytes < targetBytes) {
-                    int length = Math.min(WRITE_BYTES, targetBytes - writtenBytes);
-                    file.write(writtenBytes, ZEROS.slice(0, length));
-                    writtenBytes += length;
-                }
-                file.sync();
+                writeZeros(file, writtenBytes, targetBytes);
+                writtenBytes = targetBytes;
             }
         }
         if (!spare.created()) {
             files.syncDirectory();
         }
         return new SegmentFile(spare.name(), true, writtenBytes);
+    }
+
+    /** Blocks until the zeros are durable. */
+    static void writeZeros(OpenFile file, int startOffset, int endOffset) throws IOException {
+        for (long offset = startOffset; offset < endOffset; offset += WRITE_BYTES) {
+            file.write(offset, ZEROS.slice(0, (int) Math.min(WRITE_BYTES, endOffset - offset)));
+        }
+        file.sync();
     }
 
     private void addFile(SegmentFile file) {

@@ -46,7 +46,7 @@ record VoteFile(byte[] hardState, boolean logDamaged) {
         return new VoteFile(hardState, logDamaged);
     }
 
-    /** Replaces the file atomically and durably. */
+    /** Replaces the file atomically and durably. On a full disk, it overwrites a file of the same size instead. */
     void write(FileSystem files) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + hardState.length);
         bytes.putInt(0).putInt(FORMAT_VERSION).put((byte) (logDamaged ? 1 : 0)).put(hardState);
@@ -54,8 +54,28 @@ record VoteFile(byte[] hardState, boolean logDamaged) {
         try (OpenFile file = files.createFile(TEMPORARY_NAME)) {
             file.write(0, bytes.rewind());
             file.sync();
+        } catch (IOException e) {
+            if (files.getUsableBytes() < LogFiles.MIN_USABLE_BYTES && tryOverwriteFile(files, bytes.rewind())) {
+                return;
+            }
+            throw e;
         }
         files.renameFile(TEMPORARY_NAME, NAME);
         files.syncDirectory();
+    }
+
+    /** The file fits in one sector. If a device tears that, the checksum fails, and the replica counts as damaged. */
+    private static boolean tryOverwriteFile(FileSystem files, ByteBuffer bytes) throws IOException {
+        if (!files.listFiles().contains(NAME)) {
+            return false;
+        }
+        try (OpenFile file = files.openFile(NAME)) {
+            if (file.getSize() != bytes.remaining()) {
+                return false;
+            }
+            file.write(0, bytes);
+            file.sync();
+            return true;
+        }
     }
 }

@@ -36,7 +36,10 @@ final class LogRereadTest {
         disk.runUntilIdle();
 
         assertEquals(
-                1, LogRecovery.recoverLog(createEvictingFileSystem()).index().getLastIndex());
+                1,
+                LogRecovery.recoverLog(createEvictingFileSystem(), false)
+                        .index()
+                        .getLastIndex());
 
         files.losePower();
         ManualDisk reopenedDisk = new ManualDisk(files);
