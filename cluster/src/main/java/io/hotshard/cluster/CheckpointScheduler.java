@@ -50,6 +50,7 @@ final class CheckpointScheduler {
     private long overdueTimeNs = Long.MAX_VALUE;
     private long nextStartNs = Long.MIN_VALUE;
     private long nextCleanupNs;
+    private long handledReadErrorCount;
 
     // The log's appended bytes at the start of the running checkpoint, and at its last step.
     private long appendedBytesAtStart;
@@ -97,6 +98,7 @@ final class CheckpointScheduler {
             deleteUnneededFiles();
             if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
                 ageLimit.poll(nowNs, disk.estimateTimeMs(), (long) (disk.getMaxLogAgeMs() / intervalFactor));
+                replaceUnreadableFiles();
             }
         }
         boolean isRunning = store.isCheckpointInProgress()
@@ -110,6 +112,14 @@ final class CheckpointScheduler {
         }
         nextStepNs = nowNs + (activity.isIdle(nowNs) || disk.isLow() ? SHORT_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
         return copyRows(appliedPosition) ? nextStepNs : Long.MAX_VALUE;
+    }
+
+    /** The rows in memory are intact, so a checkpoint repairs both the log and the rows file without a restart. */
+    private void replaceUnreadableFiles() {
+        if (handledReadErrorCount < replica.getPeerReadErrorCount()) {
+            handledReadErrorCount = replica.getPeerReadErrorCount();
+            ageLimit.requireCheckpoint(store.getCheckpointPosition().index() + 1);
+        }
     }
 
     void close() {

@@ -53,9 +53,14 @@ final class LogAgeLimit {
         if (elapsedMs >= intervalMs || (isFirstInterval && isFirstBatchOlderThan(intervalMs, timeMs))) {
             isFirstInterval = false;
             intervalStartNs = nowNs;
-            requiredIndex = log.getLastIndex();
-            log.endFiles();
+            requireCheckpoint(log.getLastIndex());
         }
+    }
+
+    /** Makes a checkpoint due that replaces all present files of the log, and that includes minIndex once the log does. */
+    void requireCheckpoint(long minIndex) {
+        requiredIndex = Math.max(minIndex, log.getLastIndex());
+        log.endFiles();
     }
 
     boolean isCheckpointDue(long checkpointIndex, long appliedIndex) {

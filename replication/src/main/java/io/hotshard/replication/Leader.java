@@ -146,7 +146,7 @@ final class Leader implements Role {
         if (!replicators.needsLeaderButNot(follower)) {
             return false;
         }
-        context.recordReadError();
+        context.recordPeerReadError();
         transfer.startTransfer(Frames.NO_NODE);
         return true;
     }

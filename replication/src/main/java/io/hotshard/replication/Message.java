@@ -69,6 +69,14 @@ sealed interface Message {
             List<LogEntry> entries)
             implements Message {}
 
+    /** Carries the entries that follow a candidate's log; see {@link SuffixTransfer}. From cluster version 3 on. */
+    record LogSuffix(Append append) implements Message {
+        @Override
+        public Header header() {
+            return append.header();
+        }
+    }
+
     /** One chunk of the checkpoint at position. An empty chunk is the last. See {@link TransferAdmission}. */
     record CheckpointChunk(
             Header header,

@@ -13,6 +13,7 @@ import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.LogSuffix;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RebuildPermit;
 import io.hotshard.replication.Message.RebuildRequest;
@@ -62,7 +63,8 @@ final class MessageCodec {
         DISCARD_PERMIT,
         TAKEOVER_REQUEST,
         REBUILD_REQUEST,
-        REBUILD_PERMIT
+        REBUILD_PERMIT,
+        LOG_SUFFIX
     }
 
     private MessageCodec() {}
@@ -80,7 +82,8 @@ final class MessageCodec {
         switch (message) {
             case VoteRequest request -> writeVoteRequest(writer, request);
             case VoteResponse response -> writeVoteResponse(writer, response);
-            case Append append -> writeAppend(writer, append, parts);
+            case Append append -> writeAppend(writer, Kind.APPEND, append, parts);
+            case LogSuffix suffix -> writeAppend(writer, Kind.LOG_SUFFIX, suffix.append(), parts);
             case CheckpointChunk chunk -> writeChunk(writer, chunk, parts);
             case AppendResponse response -> writeAppendResponse(writer, response);
             case TimeoutNow _ -> writer.writeByte(Kind.TIMEOUT_NOW.ordinal());
@@ -109,6 +112,7 @@ final class MessageCodec {
             case VOTE_REQUEST -> new VoteRequest(header, reader.readBoolean(), readPosition(reader));
             case VOTE_RESPONSE -> readVoteResponse(reader, header);
             case APPEND -> readAppend(reader, header);
+            case LOG_SUFFIX -> new LogSuffix(readAppend(reader, header));
             case CHECKPOINT_CHUNK -> readChunk(reader, header);
             case APPEND_RESPONSE -> readAppendResponse(reader, header);
             case TIMEOUT_NOW -> new TimeoutNow(header);
@@ -175,8 +179,8 @@ final class MessageCodec {
                 Configuration.readNodeIds(reader));
     }
 
-    private static void writeAppend(ByteWriter writer, Append append, List<byte[]> parts) {
-        writer.writeByte(Kind.APPEND.ordinal());
+    private static void writeAppend(ByteWriter writer, Kind kind, Append append, List<byte[]> parts) {
+        writer.writeByte(kind.ordinal());
         writer.writeLong(append.sequence());
         writePosition(writer, append.previous());
         writer.writeLong(append.commitIndex());

@@ -11,6 +11,7 @@ import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
+import io.hotshard.replication.Message.LogSuffix;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RebuildRequest;
 import io.hotshard.replication.Message.Recipient;
@@ -40,7 +41,7 @@ import java.util.random.RandomGenerator;
  * <ul>
  *   <li>{@link Follower} to {@link Candidate}: the leader is unresponsive, disconnects or hands over.
  *   <li>Candidate to {@link Leader}: a quorum has voted.
- *   <li>Candidate to Follower: the term has a leader, or this replica may no longer stand.
+ *   <li>Candidate to Follower: the term has a leader, this replica may no longer stand, or it receives a {@link LogSuffix}.
  *   <li>Leader to Follower: no quorum responds.
  *   <li>Any role to a new Follower: a message has a higher term.
  * </ul>
@@ -52,6 +53,7 @@ public final class RaftReplica implements Replica {
     private final Voter voter;
     private final PeerValidator peerValidator;
     private final RemovalCheck removalCheck;
+    private final SuffixTransfer suffixTransfer;
     private final CommitRecorder commitRecorder;
     private final CutLinkMonitor cutLinkMonitor;
 
@@ -84,6 +86,7 @@ public final class RaftReplica implements Replica {
         voter = new Voter(context);
         peerValidator = new PeerValidator(context);
         removalCheck = new RemovalCheck(context, peerValidator);
+        suffixTransfer = new SuffixTransfer(context);
         commitRecorder = new CommitRecorder(context);
         cutLinkMonitor = new CutLinkMonitor(context);
         Follower follower = new Follower(context);
@@ -110,7 +113,12 @@ public final class RaftReplica implements Replica {
         if (!peerValidator.validateMessage(senderNodeId, message) || removalCheck.isRetired()) {
             return;
         }
-        if (message instanceof RemovalQuery query) {
+        if (message instanceof VoteRequest request) {
+            suffixTransfer.handleVoteRequest(senderNodeId, request);
+        }
+        if (message instanceof LogSuffix suffix) {
+            handleLogSuffix(suffix);
+        } else if (message instanceof RemovalQuery query) {
             voter.handleRemovalQuery(senderNodeId, query);
         } else if (message instanceof RemovalNotice notice) {
             removalCheck.handleRemovalNotice(senderNodeId, notice);
@@ -119,6 +127,14 @@ public final class RaftReplica implements Replica {
             }
         } else if (hasExpectedRoles(senderNodeId, message) && admitMessage(senderNodeId, message)) {
             handleMessage(senderNodeId, message);
+        }
+    }
+
+    /** The log of a candidate is fixed, so a new candidacy asks for the next entries. */
+    private void handleLogSuffix(LogSuffix suffix) {
+        if (role instanceof Candidate && suffixTransfer.canAppendSuffix(suffix)) {
+            transitionToFollower(suffix.append().entries().getLast().term()).expireElectionTimer();
+            suffixTransfer.appendSuffix(suffix);
         }
     }
 
@@ -404,6 +420,11 @@ public final class RaftReplica implements Replica {
         prepareForInput();
         context.recordReadError();
         transferLeadership(Frames.NO_NODE);
+    }
+
+    @Override
+    public long getPeerReadErrorCount() {
+        return context.getPeerReadErrorCount();
     }
 
     @Override

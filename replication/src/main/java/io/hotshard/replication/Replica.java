@@ -95,6 +95,9 @@ public interface Replica {
      */
     void handleReadError();
 
+    /** Returns how many reads for a follower have failed without stopping this replica. Their files should be replaced. */
+    long getPeerReadErrorCount();
+
     /** Returns whether a transfer is in progress. The state machine should start no new batch meanwhile. */
     boolean isTransferringLeadership();
 

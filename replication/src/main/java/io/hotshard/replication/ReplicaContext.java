@@ -57,6 +57,7 @@ final class ReplicaContext {
     private boolean electable = true;
     private boolean lastResort;
     private long readErrorDeadlineNs = Long.MIN_VALUE;
+    private long peerReadErrorCount;
     private long competingLoad;
     private int cpuSpeed;
     private MachineLoad machineLoad = MachineLoad.UNKNOWN;
@@ -373,6 +374,10 @@ final class ReplicaContext {
         this.clusterVersion = clusterVersion;
     }
 
+    int getClusterVersion() {
+        return clusterVersion;
+    }
+
     boolean isForced() {
         return forced;
     }
@@ -562,6 +567,15 @@ final class ReplicaContext {
 
     void recordReadError() {
         readErrorDeadlineNs = getNowNs() + READ_ERROR_BACKOFF_NS;
+    }
+
+    void recordPeerReadError() {
+        recordReadError();
+        peerReadErrorCount++;
+    }
+
+    long getPeerReadErrorCount() {
+        return peerReadErrorCount;
     }
 
     /** A replica whose log lacks its checkpoint's end could never make its rows consistent as leader. */

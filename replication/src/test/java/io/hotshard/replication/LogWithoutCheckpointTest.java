@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,14 +124,50 @@ final class LogWithoutCheckpointTest {
         assertEquals(List.of(), cluster.findLeader().replica.getStatus().conflictingNodeIds());
     }
 
+    @ParameterizedTest(name = "batchCount={0}")
+    @ValueSource(ints = {1, 3_000})
+    void suppliesOnlyCopyOfCommitsToRecovery(int batchCount) {
+        compactLog();
+        cluster.isolateNode(laggingNode);
+        cluster.commitBatches(batchCount);
+        LogPosition lastPosition = RaftLog.getLastPosition(returningNode.log);
+        restartWithEmptiedNodeAndDamagedCheckpoint();
+
+        assertEquals(List.of(), selectUnusableNodeIds());
+        List.of(laggingNode, emptiedNode).forEach(node -> node.runInput(node.replica::forceVerification));
+        cluster.commitBatches(5);
+        cluster.waitUntilConverged();
+        assertTrue(cluster.nodes.stream().allMatch(node -> RaftLog.containsPosition(node.log, lastPosition)));
+    }
+
     @ParameterizedTest(name = "hasOnlyCopy={0}")
     @ValueSource(booleans = {false, true})
     void isUnusableInRecoveryOnlyIfNoOtherLogHasItsCommits(boolean hasOnlyCopy) {
+        TestNode.Backup backup = laggingNode.createBackup();
         compactLog();
         if (hasOnlyCopy) {
+            // The returning replica has compacted the entries that follow the restored log.
             cluster.isolateNode(laggingNode);
+            laggingNode.restartFrom(backup);
         }
         cluster.commitBatches(1);
+        restartWithEmptiedNodeAndDamagedCheckpoint();
+
+        assertEquals(hasOnlyCopy ? List.of(returningNode.nodeId) : List.of(), selectUnusableNodeIds());
+    }
+
+    @Test
+    void sendsNoSuffixBeforeClusterVersion3() {
+        cluster.clusterVersion = ClusterVersions.V2;
+        compactLog();
+        cluster.isolateNode(laggingNode);
+        cluster.commitBatches(1);
+        restartWithEmptiedNodeAndDamagedCheckpoint();
+
+        assertEquals(List.of(returningNode.nodeId), selectUnusableNodeIds());
+    }
+
+    private void restartWithEmptiedNodeAndDamagedCheckpoint() {
         cluster.runForMs(200);
         cluster.nodes.forEach(TestNode::losePower);
         cluster.healNetwork();
@@ -137,11 +175,11 @@ final class LogWithoutCheckpointTest {
         laggingNode.startProcess();
         restartWithoutCheckpoint(true);
         cluster.runForMs(1_000);
+    }
 
-        assertEquals(
-                hasOnlyCopy ? List.of(returningNode.nodeId) : List.of(),
-                Survivor.selectUnusableNodeIds(cluster.nodes.stream()
-                        .collect(Collectors.toMap(node -> node.nodeId, node -> node.replica.getStatus()))));
+    private List<Integer> selectUnusableNodeIds() {
+        return Survivor.selectUnusableNodeIds(cluster.nodes.stream()
+                .collect(Collectors.toMap(node -> node.nodeId, node -> node.replica.getStatus())));
     }
 
     /** Returns the position of a commit that only the stopped returningNode has. */

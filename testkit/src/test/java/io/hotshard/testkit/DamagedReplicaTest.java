@@ -150,6 +150,11 @@ final class DamagedReplicaTest {
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
         assertNotSame(leader, scenario.getLeader(HOME));
         assertEquals(WRITE_COUNT + missedWriteCount + 1, incrementCounter());
+
+        scenario.cluster.restartAfterPowerLoss();
+        scenario.cluster.runFor(10_000);
+        assertTrue(scenario.cluster.isHealthy(), "the former leader has kept its damaged file");
+        assertEquals(WRITE_COUNT + missedWriteCount + 2, incrementCounter());
     }
 
     @Test
