@@ -90,7 +90,7 @@ final class MembershipChange {
         int readyCount = 0;
         for (int nodeId : nodeIds) {
             Replicator replicator = replicators.findReplicator(nodeId);
-            if (replicator == null || (replicator.isVerified() && replicator.isCaughtUp())) {
+            if (replicator == null || (replicator.isVerified() && replicator.hasBoundedLag())) {
                 readyCount++;
             } else if (replicator.isLearner()) {
                 return false;

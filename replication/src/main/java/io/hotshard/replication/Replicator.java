@@ -51,6 +51,7 @@ final class Replicator {
     private final AppendWindow window = new AppendWindow();
     private final FrameSender frameSender;
     private final EntryCharge readCharge = new EntryCharge();
+    private final ReplicationPace pace = new ReplicationPace();
     private final FollowerClock clock;
     private final CatchUpThrottle throttle;
 
@@ -292,11 +293,16 @@ final class Replicator {
     }
 
     boolean isCaughtUp() {
-        return isReachable()
-                && !probing
-                && !paused
-                && discardState.hasDurableState()
-                && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
+        return isStoringEntries() && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
+    }
+
+    /** Returns whether the follower has no backlog, although its disk or link can keep it too many entries behind to take over. */
+    boolean hasBoundedLag() {
+        return isCaughtUp() || (isStoringEntries() && pace.hasBoundedLag(context.getNowNs()));
+    }
+
+    private boolean isStoringEntries() {
+        return isReachable() && !probing && !paused && discardState.hasDurableState();
     }
 
     /** Returns whether this follower counts toward a quorum, and needs only the newest entries. */
@@ -322,7 +328,13 @@ final class Replicator {
         // A follower that has acknowledged nothing is only known to lack this leader's entries.
         long heldIndex = durableIndex == 0 && checkpointSender == null ? termStartIndex - 1 : durableIndex;
         return new FollowerStatus(
-                nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex, cpuSpeed, machine);
+                nodeId,
+                isReachable(),
+                isVerified(),
+                hasBoundedLag(),
+                log.getLastIndex() - heldIndex,
+                cpuSpeed,
+                machine);
     }
 
     /** Returns whether the follower is reachable, and had all checkpointed entries within FULL_DISK_RETENTION_NS. */
@@ -404,6 +416,7 @@ final class Replicator {
         }
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);
+        pace.recordProgress(durableIndex, log.getLastIndex(), context.getNowNs());
         updateNextIndex(response);
         if (durableIndex >= context.checkpoints.getCheckpointPosition().index()) {
             retentionDeadlineNs = context.getNowNs() + FULL_DISK_RETENTION_NS;

@@ -73,6 +73,22 @@ final class LearnerRateTest {
     }
 
     @Test
+    void promotesLearnerWhoseRoundTripKeepsItManyEntriesBehind() {
+        startCluster(1 << 20, 0);
+        cluster.addedDelayMs = packet -> packet.senderNodeId() == learner.nodeId ? 100 : 0;
+        for (int timeMs = 0; timeMs < 3_000; timeMs++) {
+            if (timeMs == 200) {
+                leader.requestChange(1, TARGET);
+            }
+            for (int count = 0; count < 4; count++) {
+                leader.appendBatch(10);
+            }
+            cluster.runForMs(1);
+        }
+        assertEquals(1, leader.getMembership().committedVersion());
+    }
+
+    @Test
     void retainsAsMuchLogAsTheCheckpointThatItSends() {
         startCluster(200, 0);
         compactLog();
