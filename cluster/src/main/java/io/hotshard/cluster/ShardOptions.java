@@ -100,4 +100,10 @@ public record ShardOptions(
                 200,
                 500);
     }
+
+    /** Returns the log that a leader keeps for a lagging follower, and any replica for a backup. A file size can be added to it. */
+    long getMaxRetainedLogBytes() {
+        int intervalCount = 8;
+        return intervalCount * Math.min(minCheckpointIntervalBytes, Long.MAX_VALUE / 2 / intervalCount);
+    }
 }

@@ -62,8 +62,6 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
 
-    /** The log that a leader keeps for a lagging follower, and any replica for a backup, in checkpoint intervals. */
-    private static final int RETAINED_CHECKPOINT_INTERVALS = 8;
     /** What a learner is sent besides twice the log's own rate: at most one 1 MiB frame per 31 ms on an idle shard. */
     private static final long LEARNER_BYTES_PER_SECOND = 32L << 20;
 
@@ -135,7 +133,7 @@ public final class ShardReplica implements AutoCloseable {
                 shardId,
                 options.clusterCreationTimeMs(),
                 options.electionTimeoutMs(),
-                RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
+                options.getMaxRetainedLogBytes(),
                 LEARNER_BYTES_PER_SECOND,
                 arbiterFiles == null
                         ? store.wasDamaged()
@@ -186,7 +184,7 @@ public final class ShardReplica implements AutoCloseable {
                 resources,
                 disk::isSpaceNeeded,
                 load::getCompetingCallsPerSecond,
-                RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
+                options.getMaxRetainedLogBytes());
 
         this.leadership = new LeadershipPolicy(shardId, engine, resources, load);
         this.logCacheHeap = environment.heapBudget().openAccount(HeapPool.LOG_CACHES);

@@ -38,6 +38,10 @@ final class ReplicaSupervisor {
     private final SortedSet<Integer> openShardIds = new TreeSet<>();
     private final Set<Integer> busyShardIds = new HashSet<>();
     private final Map<Integer, RemovalChecker> removalCheckersByShardId = new HashMap<>();
+
+    /** The tombstones whose storage has failed. Each can be on disk, so its replica must not reopen. */
+    private final Map<Integer, Marker> unstoredTombstonesByShardId = new HashMap<>();
+
     private ClusterState state = ClusterState.EMPTY;
     private final SortedMap<Integer, MarkerKind> assignedKindsByShardId = new TreeMap<>();
 
@@ -131,6 +135,12 @@ final class ReplicaSupervisor {
             }
             return;
         }
+        Marker unstoredTombstone = unstoredTombstonesByShardId.remove(shardId);
+        if (unstoredTombstone != null) {
+            busyShardIds.add(shardId);
+            storeTombstone(marker, unstoredTombstone);
+            return;
+        }
         if (openShardIds.add(shardId)) {
             host.openReplica(shardId, marker.kind() == MarkerKind.ARBITER);
         }
@@ -208,6 +218,8 @@ final class ReplicaSupervisor {
         tasks.submitWork("store " + tombstone, () -> files.replaceMarker(marker, tombstone), succeeded -> {
             if (succeeded) {
                 deleteFiles(tombstone);
+            } else {
+                unstoredTombstonesByShardId.put(tombstone.shardId(), tombstone);
             }
             finishStep(tombstone, succeeded);
         });

@@ -51,14 +51,28 @@ public record ReplicaSurvey(
     /** The directory has only the intended voters, and its cached copy can be stale, so the replicas are asked. */
     public static List<List<Integer>> findVoterSets(
             ReplicaSet replicaSet, IntFunction<Optional<ShardStatus>> statusFinder) {
-        return replicaSet.listMemberNodeIds().stream()
+        List<ReplicaStatus> statuses = replicaSet.listMemberNodeIds().stream()
                 .flatMap(nodeId -> statusFinder.apply(nodeId).stream())
-                .map(status -> status.replica().membership())
-                .filter(membership -> !membership.voterNodeIds().isEmpty())
+                .map(ShardStatus::replica)
+                .filter(status -> !status.membership().voterNodeIds().isEmpty())
+                .toList();
+        return statuses.stream()
+                .filter(status -> !hasSupersededConfiguration(status, statuses))
+                .map(ReplicaStatus::membership)
                 .max(Comparator.comparingLong(MembershipStatus::index))
                 .filter(membership -> !isObsolete(membership, replicaSet, statusFinder))
                 .map(MembershipStatus::listVoterSets)
                 .orElse(List.of(replicaSet.dataNodeIds()));
+    }
+
+    /**
+     * Returns whether a log with a later term decides instead, since it has this configuration's entry if that was committed.
+     * The status of a replica without a checkpoint does not show the term of that entry.
+     */
+    private static boolean hasSupersededConfiguration(ReplicaStatus status, List<ReplicaStatus> statuses) {
+        return !status.membership().committed()
+                && status.membership().index() <= status.lastIndex()
+                && statuses.stream().anyMatch(other -> other.lastTerm() > status.lastTerm());
     }
 
     /** Returns whether nodeIds include a majority of each of voterSets. */

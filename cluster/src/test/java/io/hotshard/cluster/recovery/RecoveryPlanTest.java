@@ -3,12 +3,15 @@ package io.hotshard.cluster.recovery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.recovery.RecoveryStep.Action;
 import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,44 @@ final class RecoveryPlanTest {
         assertEquals(List.of(), listSteps(Set.of(0, 1), List.of(2), VERIFIED, VERIFIED, NOT_OPEN));
     }
 
+    @Test
+    void ignoresUncommittedJointEntryOfDeposedLeader() {
+        assertEquals(VOTERS, findVoterSets(1, 9));
+    }
+
+    @Test
+    void usesJointEntryThatMayBeCommitted() {
+        assertEquals(JOINT_VOTERS.reversed(), findVoterSets(2, 9));
+        // A replica without its checkpoint reports the origin as its last position.
+        assertEquals(JOINT_VOTERS.reversed(), findVoterSets(0, 0));
+    }
+
+    /** Node 0 has the joint entry at index 9, and the others have a log of term 2 without it. */
+    private static List<List<Integer>> findVoterSets(long lastTerm, long lastIndex) {
+        List<Integer> oldVoters = JOINT_VOTERS.getFirst();
+        List<Integer> newVoters = JOINT_VOTERS.getLast();
+        ReplicaStatus jointStatus = createStatus(
+                false,
+                false,
+                lastTerm,
+                lastIndex,
+                new MembershipStatus(newVoters, oldVoters, newVoters, oldVoters, List.of(), 9, false, 0, false));
+        ReplicaStatus otherStatus = createStatus(
+                false,
+                false,
+                2,
+                8,
+                new MembershipStatus(oldVoters, List.of(), oldVoters, List.of(), List.of(), 1, true, 0, false));
+        return ReplicaSurvey.findVoterSets(
+                ReplicaSet.createStable(oldVoters),
+                nodeId -> Optional.of(createShardStatus(nodeId, nodeId == 0 ? jointStatus : otherStatus)));
+    }
+
+    private static ShardStatus createShardStatus(int nodeId, ReplicaStatus replica) {
+        return new ShardStatus(
+                0, nodeId, false, null, 0, 0, 0, 0, 0, List.of(), replica, null, null, List.of(), null, null, 0, null);
+    }
+
     private static List<RecoveryStep> listSteps(
             Set<Integer> runningNodeIds, List<Integer> destroyedNodeIds, ReplicaStatus... statuses) {
         return new DestroyedNodesPlan(createSurvey(VOTERS, statuses), runningNodeIds).listSteps(destroyedNodeIds);
@@ -101,6 +142,11 @@ final class RecoveryPlanTest {
     private static ReplicaStatus createStatus(boolean verified, boolean directoryLost, long lastTerm, long lastIndex) {
         MembershipStatus membership =
                 new MembershipStatus(List.of(), List.of(), List.of(), List.of(), List.of(), 0, false, 0, false);
+        return createStatus(verified, directoryLost, lastTerm, lastIndex, membership);
+    }
+
+    private static ReplicaStatus createStatus(
+            boolean verified, boolean directoryLost, long lastTerm, long lastIndex, MembershipStatus membership) {
         Role role = directoryLost ? Role.REJOINING : Role.FOLLOWER;
         return new ReplicaStatus(
                 role,

@@ -20,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     private final Path root;
     private final AtomicBoolean hasCreatedObject = new AtomicBoolean();
+
+    /** The directories whose entries in their parents this process has synced. */
+    private final Set<Path> syncedDirectories = ConcurrentHashMap.newKeySet();
 
     public DirectoryObjectStore(Path root) {
         this.root = root.toAbsolutePath().normalize();
@@ -55,6 +60,7 @@ public final class DirectoryObjectStore implements ObjectStore {
                 PrivateFiles.createDirectories(directory);
             }
         }
+        syncAncestors(Objects.requireNonNull(file.getParent()));
         try (FileChannel channel = PrivateFiles.openFile(temporaryFile)) {
             Channels.newOutputStream(channel).write(content);
             channel.force(false);
@@ -65,6 +71,16 @@ public final class DirectoryObjectStore implements ObjectStore {
         } finally {
             Files.deleteIfExists(temporaryFile);
             ConfigFiles.syncPath(Objects.requireNonNull(file.getParent()));
+        }
+    }
+
+    /** An interrupted process can have created directory, or a parent of it within root, without a sync. */
+    private void syncAncestors(Path directory) throws IOException {
+        if (directory.getNameCount() > root.getNameCount() && !syncedDirectories.contains(directory)) {
+            Path parent = Objects.requireNonNull(directory.getParent());
+            syncAncestors(parent);
+            ConfigFiles.syncPath(parent);
+            syncedDirectories.add(directory);
         }
     }
 

@@ -163,7 +163,10 @@ final class ApplicationFiles {
     }
 
     private static void writeIfChanged(Path file, byte[] content) throws IOException {
-        if (!Arrays.equals(readIfPresent(file), content)) {
+        if (Arrays.equals(readIfPresent(file), content)) {
+            // An earlier attempt can have failed between its rename and this sync.
+            ConfigFiles.syncPath(file.resolveSibling("."));
+        } else {
             ConfigFiles.writeBytes(file, content);
         }
     }

@@ -64,11 +64,15 @@ final class DiskProbe implements AutoCloseable {
             startNs = monotonicClockNs.getAsLong();
         }
         // The creation of the file also fails for lack of inodes or descriptors, which does not stop the replicas.
-        if (runTask(faults.delayTask(_ -> syncByte()))
-                || file == null
-                || runTask(_ -> files.getUsableBytes() < MIN_USABLE_BYTES)) {
+        if (runTask(faults.delayTask(_ -> syncByte())) || file == null || runTask(_ -> isDiskFull())) {
             startNs = null;
         }
+    }
+
+    /** A failed file system also has 0 usable bytes, but its listing throws. */
+    private boolean isDiskFull() throws IOException {
+        files.listFiles();
+        return files.getUsableBytes() < MIN_USABLE_BYTES;
     }
 
     /** Returns the result of task, or false if it fails. */

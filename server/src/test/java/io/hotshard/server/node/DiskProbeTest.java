@@ -35,6 +35,15 @@ final class DiskProbeTest {
         assertEquals(List.of(false, false), List.of(runProbeAndAdvanceTime(), runProbeAndAdvanceTime()));
     }
 
+    @Test
+    void reportsFailedFileSystemThatShowsNoUsableSpace() {
+        probe.runProbe();
+        files.setCapacityBytes(0);
+        files.crashAfterOperations(0);
+
+        assertEquals(List.of(false, true), List.of(runProbeAndAdvanceTime(), runProbeAndAdvanceTime()));
+    }
+
     private boolean runProbeAndAdvanceTime() {
         probe.runProbe();
         nowNs += TimeUnit.SECONDS.toNanos(5);

@@ -147,11 +147,13 @@ public final class RetainedLog {
      * Counts the time before this opening toward the age of the segments that it has found. No age decreases.
      *
      * @param timeMs at most the wall time at monotonicMs
-     * @param lastEntryTimeMs at least the wall time of each retained entry; it replaces a segment's time that is after timeMs
+     * @param lastEntryTimeMs at least the wall time of each retained entry, or 0 if that is unknown; it replaces a segment's
+     *     time that is after timeMs
      */
     public void dateRecoveredSegments(long monotonicMs, long timeMs, long lastEntryTimeMs) {
         for (RetainedSegment segment : undatedSegments) {
-            long ageMs = timeMs - (segment.timeMs() > timeMs ? lastEntryTimeMs : segment.timeMs());
+            long replacementTimeMs = lastEntryTimeMs == 0 ? timeMs : lastEntryTimeMs;
+            long ageMs = timeMs - (segment.timeMs() > timeMs ? replacementTimeMs : segment.timeMs());
             compactionTimesMs.merge(segment, monotonicMs - Math.max(0, ageMs), Math::min);
         }
     }

@@ -117,6 +117,21 @@ class RetainedLogTest {
     }
 
     @Test
+    void keepsSegmentsWithATimeInTheFutureIfTheLastEntryTimeIsUnknown() throws IOException {
+        log.getRetainedLog().setEnabled(true, 1_000_000);
+        appendEntries(1, 50, 200);
+        compactLog();
+        log = openLog(SEGMENT_BYTES);
+        RetainedLog retained = log.getRetainedLog();
+
+        retained.dateRecoveredSegments(0, 5000, 0);
+        retained.releaseExpiredSegments(1000, 1000);
+        assertTrue(retained.containsEntry(1));
+        retained.releaseExpiredSegments(1001, 1000);
+        assertEquals(0, retained.getSizeBytes());
+    }
+
+    @Test
     void deletesReusedFilesOfALogWithoutEntries() throws IOException {
         log.getRetainedLog().setEnabled(false, 7);
         byte[] payload = new byte[200];

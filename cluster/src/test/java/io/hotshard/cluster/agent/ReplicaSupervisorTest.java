@@ -1,0 +1,63 @@
+package io.hotshard.cluster.agent;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.agent.NodeFiles.Marker;
+import io.hotshard.cluster.agent.NodeFiles.MarkerKind;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.storage.disk.ManualDisk;
+import io.hotshard.storage.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ReplicaSupervisorTest {
+    private static final int SHARD_ID = 1;
+    private static final ReplicaSet ASSIGNED = ReplicaSet.createStable(List.of(0));
+
+    private final MemoryFileSystem agentFiles = new MemoryFileSystem(1);
+    private final MemoryFileSystem replicaFiles = new MemoryFileSystem(2);
+    private final ManualDisk disk = new ManualDisk(agentFiles);
+    private final NodeHost host = createHost();
+    private final NodeFiles files = new NodeFiles(agentFiles, host);
+
+    /** The next start deletes the files of a tombstone, with all entries that a reopened replica has acknowledged. */
+    @Test
+    void leavesNoTombstoneOfOpenReplicaAfterFailedDirectorySync() throws IOException {
+        files.replaceMarker(null, new Marker(SHARD_ID, 1, MarkerKind.REPLICA));
+        ReplicaSupervisor supervisor = new ReplicaSupervisor(
+                0, 1, ControlOptions.createDefault(1 << 30), null, host, files, new FileTasks(disk));
+        agentFiles.crashAfterOperations(1);
+        supervisor.applyState(createState(2, ASSIGNED.startChange(List.of()).finishChange()));
+        disk.runUntilIdle();
+        agentFiles.restartProcess();
+        assertEquals(MarkerKind.TOMBSTONE, files.readMarkers().get(SHARD_ID).kind());
+
+        supervisor.applyState(createState(3, ASSIGNED));
+        disk.runUntilIdle();
+
+        assertEquals(List.of(SHARD_ID), List.copyOf(supervisor.getOpenShardIds()));
+        assertEquals(MarkerKind.REPLICA, files.readMarkers().get(SHARD_ID).kind());
+    }
+
+    private static ClusterState createState(long version, ReplicaSet replicas) {
+        List<ShardRecord> shards = List.of(ShardRecord.createSpare(SHARD_ID, replicas));
+        return ClusterState.EMPTY.applyDelta(new StateDelta(0, version, List.of(), shards, List.of()));
+    }
+
+    /** Runs each callback at once. */
+    private NodeHost createHost() {
+        return (NodeHost) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {NodeHost.class}, (_, method, arguments) -> {
+                    if (arguments != null && arguments[arguments.length - 1] instanceof Runnable callback) {
+                        callback.run();
+                    }
+                    return method.getName().equals("getReplicaFiles") ? replicaFiles : null;
+                });
+    }
+}
