@@ -255,10 +255,12 @@ public final class ShardReplica implements AutoCloseable {
             CheckpointedShardStore.deleteUnfinishedFiles(environment.disk());
             RetainedLog.deleteFiles(files);
         }
+        // An arbiter is never paused for lack of space, so it stays closed until another node replaces it.
         SegmentedLog log = SegmentedLog.open(
                 environment.disk(),
                 options.logSegmentBytes(),
-                environment.random().nextLong());
+                environment.random().nextLong(),
+                arbiterFiles == null);
         ShardStore store;
         try {
             environment.diskBudget().recordUsableBytes(files.getUsableBytes());

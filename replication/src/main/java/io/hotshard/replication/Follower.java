@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
@@ -9,6 +10,8 @@ import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.RebuildPermit;
+import io.hotshard.replication.Message.RebuildRequest;
 import io.hotshard.replication.Message.TransferProgress;
 import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.storage.log.Log;
@@ -35,6 +38,7 @@ final class Follower implements Role {
     private long leaderLiveUntilNs;
     private long electionDeadlineNs;
 
+    private long nextRebuildRequestNs = Long.MIN_VALUE;
     private long lastSequence;
     private long matchedIndex;
     private long acknowledgedIndex;
@@ -125,6 +129,7 @@ final class Follower implements Role {
         acceptLeader(senderNodeId, append.header(), append.sequence());
         if (newest) {
             context.confirmedTime.confirmTime(append.confirmedTimeMs());
+            requestRebuildIfDamaged();
         }
         LogPosition appliedPosition = context.applier.getAppliedPosition();
         if (append.previous().index() <= appliedPosition.index()) {
@@ -145,6 +150,22 @@ final class Follower implements Role {
             rejectionHint = RaftLog.getPosition(
                     log, Math.max(hintIndex, log.getStartPosition().index()));
             responseDue = true;
+        }
+    }
+
+    /** Only another replica can replace a result file. The next opening finds the damage, and this replica then rejoins. */
+    private void requestRebuildIfDamaged() {
+        if (context.getNowNs() >= nextRebuildRequestNs
+                && context.checkpoints.hasDamagedResultFile()
+                && context.getClusterVersion() >= ClusterVersions.V3) {
+            nextRebuildRequestNs = context.getNowNs() + context.heartbeatIntervalNs;
+            context.sendMessage(leaderNodeId, new RebuildRequest(context.createHeader(), context.incarnation));
+        }
+    }
+
+    void handleRebuildPermit(RebuildPermit permit) {
+        if (permit.requestId() == context.incarnation && context.checkpoints.hasDamagedResultFile()) {
+            throw new ReplicaDamagedException(context.options.shardId());
         }
     }
 

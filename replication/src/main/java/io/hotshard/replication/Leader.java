@@ -126,7 +126,9 @@ final class Leader implements Role {
 
     void handleRebuildRequest(int senderNodeId, RebuildRequest request) {
         Replicator replicator = replicators.findReplicator(senderNodeId);
-        if (replicator != null) {
+        boolean isOpen = request.header().incarnation() != Identity.NO_INCARNATION;
+        // An open replica still votes, so the shard must be able to commit without it.
+        if (replicator != null && (!isOpen || replicators.hasVerifiedQuorumWithout(replicator))) {
             discardCoordinator.handleRebuildRequest(replicator, request.requestId());
         }
     }

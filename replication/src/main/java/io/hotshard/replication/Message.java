@@ -96,7 +96,7 @@ sealed interface Message {
     /** Permits a follower to delete its checkpoint, if it has acknowledged no entry after storedIndex. */
     record DiscardPermit(Header header, long sequence, long storedIndex) implements Message {}
 
-    /** Asks a leader for a {@link RebuildPermit}, for a replica that cannot open. From cluster version 3 on. */
+    /** Asks a leader for a {@link RebuildPermit}, for a replica that cannot open or has a damaged result file. From cluster version 3 on. */
     record RebuildRequest(Header header, long requestId) implements Message {}
 
     /** States that a majority of other data replicas has durably stored the log that the leader had at the request's arrival. */

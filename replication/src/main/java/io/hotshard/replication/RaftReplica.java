@@ -13,6 +13,7 @@ import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.LogSuffix;
 import io.hotshard.replication.Message.PauseNotice;
+import io.hotshard.replication.Message.RebuildPermit;
 import io.hotshard.replication.Message.RebuildRequest;
 import io.hotshard.replication.Message.Recipient;
 import io.hotshard.replication.Message.RemovalNotice;
@@ -198,6 +199,7 @@ public final class RaftReplica implements Replica {
             }
             case PauseNotice notice when role instanceof Follower follower -> follower.handlePauseNotice(notice);
             case DiscardPermit permit when role instanceof Follower follower -> follower.handleDiscardPermit(permit);
+            case RebuildPermit permit when role instanceof Follower follower -> follower.handleRebuildPermit(permit);
             case AppendResponse response
             when role instanceof Leader leader -> leader.handleResponse(senderNodeId, response);
             case TransferRefusal refusal

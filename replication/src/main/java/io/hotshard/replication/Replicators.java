@@ -99,6 +99,10 @@ final class Replicators {
                 && computeQuorumValue(0, other -> other.isReachable() ? 1 : 0) != 1;
     }
 
+    boolean hasVerifiedQuorumWithout(Replicator follower) {
+        return hasQuorumWithout(other -> other == follower || !other.isVerified());
+    }
+
     boolean hasQuorumWithDiskSpace() {
         return hasQuorumWithout(Replicator::isDiskFull);
     }

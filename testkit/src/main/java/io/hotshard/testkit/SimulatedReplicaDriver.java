@@ -9,6 +9,7 @@ import io.hotshard.cluster.node.ReplicaLifecycle;
 import io.hotshard.engine.history.WitnessSelection;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.replication.ReplicaDamagedException;
 import io.hotshard.replication.ReplicaFilesRemovedException;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
@@ -209,7 +210,8 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         events.trace("{} stops: {}", host, cause.toString());
         switch (cause) {
             case MemoryFileSystem.CrashException _ -> node.completeArmedCrash();
-            case ReplicaFilesRemovedException _ -> getCopyChecker().checkDestruction(host, "drops its memory");
+            case ReplicaFilesRemovedException _, ReplicaDamagedException _ ->
+                getCopyChecker().checkDestruction(host, "drops its memory");
             case MemoryFileSystem.DeviceException _, UnreadableFileException _, ErrorInjector.InjectedError _ -> {}
             case IOException _ when host.wasEverCorrupted() -> {}
             default -> throwUnexpectedFailure(cause);

@@ -130,6 +130,23 @@ final class DamagedReplicaTest {
     @ParameterizedTest(name = "namePrefix={0}, missedWriteCount={1}")
     @CsvSource({"rows-, 200", "log-, 1"})
     void handsOverIfCatchUpFindsWrongChecksumOnLeader(String namePrefix, int missedWriteCount) throws IOException {
+        ReplicaHost leader = catchUpFromDamagedLeader(namePrefix, missedWriteCount);
+
+        assertNotSame(leader, scenario.getLeader(HOME));
+        assertEquals(1, leader.getOpenCount());
+        assertServesBeforeAndAfterPowerLoss(WRITE_COUNT + missedWriteCount);
+    }
+
+    @Test
+    void rebuildsFormerLeaderWithDamagedResultFile() throws IOException {
+        ReplicaHost leader = catchUpFromDamagedLeader("results-", 200);
+
+        assertEquals(2, leader.getOpenCount());
+        assertServesBeforeAndAfterPowerLoss(WRITE_COUNT + 200);
+    }
+
+    /** Returns the leader whose files it has damaged. */
+    private ReplicaHost catchUpFromDamagedLeader(String namePrefix, int missedWriteCount) throws IOException {
         ReplicaHost leader = scenario.getLeader(HOME);
         ReplicaHost follower = scenario.getHosts(HOME).getLast();
         assertNotSame(leader, follower);
@@ -148,13 +165,16 @@ final class DamagedReplicaTest {
         scenario.cluster.runFor(10_000);
 
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
-        assertNotSame(leader, scenario.getLeader(HOME));
-        assertEquals(WRITE_COUNT + missedWriteCount + 1, incrementCounter());
+        return leader;
+    }
+
+    private void assertServesBeforeAndAfterPowerLoss(int writeCount) {
+        assertEquals(writeCount + 1, incrementCounter());
 
         scenario.cluster.restartAfterPowerLoss();
         scenario.cluster.runFor(10_000);
         assertTrue(scenario.cluster.isHealthy(), "the former leader has kept its damaged file");
-        assertEquals(WRITE_COUNT + missedWriteCount + 2, incrementCounter());
+        assertEquals(writeCount + 2, incrementCounter());
     }
 
     @Test

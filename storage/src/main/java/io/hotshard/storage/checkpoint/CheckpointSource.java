@@ -28,6 +28,7 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     private final Checkpoint checkpoint;
     private final int chunkBytes;
     private final BooleanSupplier onReadError;
+    private final Consumer<String> onDamagedFile;
     private boolean isClosed;
 
     // Used only by BACKGROUND tasks.
@@ -35,7 +36,14 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     private ByteBuffer unreadHeader = ByteBuffer.allocate(0);
     private boolean isStarted;
 
-    CheckpointSource(Disk disk, Checkpoint checkpoint, int chunkBytes, BooleanSupplier onReadError) {
+    /** onDamagedFile gets a file's name, on a disk thread. */
+    CheckpointSource(
+            Disk disk,
+            Checkpoint checkpoint,
+            int chunkBytes,
+            BooleanSupplier onReadError,
+            Consumer<String> onDamagedFile) {
+        this.onDamagedFile = onDamagedFile;
         this.disk = disk;
         this.checkpoint = checkpoint;
         this.chunkBytes = chunkBytes;
@@ -94,7 +102,12 @@ final class CheckpointSource implements CheckpointTransfer.Source {
             return new byte[0];
         }
         byte[] chunk = new byte[(int) Math.min(chunkBytes, reader.getRemainingBytes())];
-        reader.read(files, chunk, chunk.length);
+        try {
+            reader.read(files, chunk, chunk.length);
+        } catch (DamagedFileException e) {
+            onDamagedFile.accept(e.getFileName());
+            throw e;
+        }
         if (reader.getRemainingBytes() == 0) {
             unreadFiles.removeFirst();
         }

@@ -56,6 +56,11 @@ public interface CheckpointTransfer {
      */
     Source openSource(BooleanSupplier onReadError);
 
+    /** Returns whether a source has found damage in a result file of the checkpoint, which later checkpoints share. */
+    default boolean hasDamagedResultFile() {
+        return false;
+    }
+
     /** Starts receiving a checkpoint, and cancels any that is being written locally. One sink at a time. */
     Sink openSink();
 }

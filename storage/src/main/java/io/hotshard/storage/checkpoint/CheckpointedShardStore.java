@@ -55,6 +55,9 @@ public final class CheckpointedShardStore implements ShardStore {
     private boolean isLoadingRows;
     private @Nullable CheckpointSink sink;
 
+    /** A disk thread sets it. */
+    private volatile @Nullable String damagedSourceFileName;
+
     private CheckpointedShardStore(Disk disk, Recovery recovery, long resultMemoryBytes, long hashSeed) {
         this.disk = disk;
         this.allocator = new FileAllocator(disk, recovery.nextFileNumber());
@@ -291,7 +294,17 @@ public final class CheckpointedShardStore implements ShardStore {
         if (durableCheckpoint == null || isCheckpointDiscarded()) {
             throw new IllegalStateException("there is no durable checkpoint to send");
         }
-        return new CheckpointSource(disk, durableCheckpoint, sizes.chunkBytes(), onReadError);
+        return new CheckpointSource(
+                disk, durableCheckpoint, sizes.chunkBytes(), onReadError, fileName -> damagedSourceFileName = fileName);
+    }
+
+    @Override
+    public boolean hasDamagedResultFile() {
+        String fileName = damagedSourceFileName;
+        return fileName != null
+                && durableCheckpoint != null
+                && durableCheckpoint.resultFiles().stream()
+                        .anyMatch(file -> file.getFile().getName().equals(fileName));
     }
 
     @Override

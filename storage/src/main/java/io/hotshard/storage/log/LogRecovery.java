@@ -36,6 +36,8 @@ final class LogRecovery {
     /** Space for the entries with which several terms start. */
     private static final int MIN_CONTINUATION_BYTES = 2048;
 
+    private static final int MAX_ERASED_BYTES = 1024 * 1024;
+
     private record StoredSegment(String fileName, SegmentHeader header) {}
 
     private final FileSystem files;
@@ -249,8 +251,10 @@ final class LogRecovery {
         }
     }
 
+    /** Keeps at most MAX_ERASED_BYTES, since a checkpoint may need the remaining space. */
     private static SegmentFile eraseFile(String fileName, OpenFile file, int startOffset) throws IOException {
-        int sizeBytes = Math.toIntExact(file.getSize());
+        int sizeBytes = Math.toIntExact(Math.min(file.getSize(), (long) startOffset + MAX_ERASED_BYTES));
+        file.truncate(sizeBytes);
         SpareFiles.writeZeros(file, startOffset, sizeBytes);
         return new SegmentFile(fileName, true, sizeBytes);
     }

@@ -149,8 +149,13 @@ public final class SegmentedLog implements Log, AutoCloseable {
      * @param secret a number that clients cannot predict; only the first opening of a directory uses it
      */
     public static SegmentedLog open(Disk disk, int segmentBytes, long secret) throws IOException {
+        return open(disk, segmentBytes, secret, true);
+    }
+
+    /** Unless reusesSpace is true, the opening creates a file even on a full disk. */
+    public static SegmentedLog open(Disk disk, int segmentBytes, long secret, boolean reusesSpace) throws IOException {
         FileSystem files = disk.getFileSystem();
-        boolean isDiskFull = files.getUsableBytes() < Math.min(segmentBytes, LogFiles.MIN_USABLE_BYTES);
+        boolean isDiskFull = reusesSpace && files.getUsableBytes() < Math.min(segmentBytes, LogFiles.MIN_USABLE_BYTES);
         return new SegmentedLog(disk, segmentBytes, secret, isDiskFull, LogRecovery.recoverLog(files, isDiskFull));
     }
 
