@@ -3,6 +3,7 @@ package io.hotshard.server;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.config.Transport;
+import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,18 @@ final class EmptiedRunningNodeTest {
             }
             assertTrue(Files.exists(shardDirectory), "the replica has no directory");
             assertTrue(Files.exists(dataDirectory.resolve("lock")), "the data directory has no lock");
+
+            Path agentDirectory = dataDirectory.resolve("agent");
+            for (int count = 0; count < 4 * MAX_POLL_COUNT && !hasReplicaMarker(agentDirectory); count++) {
+                Thread.sleep(POLL_INTERVAL_MS);
+            }
+            assertTrue(hasReplicaMarker(agentDirectory), "the replica has no marker, and so would never be deleted");
         }
+    }
+
+    private static boolean hasReplicaMarker(Path agentDirectory) throws IOException {
+        return Files.isDirectory(agentDirectory)
+                && new LocalFileSystem(agentDirectory)
+                        .listFiles().stream().anyMatch(name -> name.startsWith("replica-0-"));
     }
 }

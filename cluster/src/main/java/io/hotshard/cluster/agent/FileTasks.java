@@ -25,12 +25,15 @@ final class FileTasks {
         this.disk = disk;
     }
 
-    /** Passes the disk's free space to onMeasured, on the agent's thread. A disk that fails has none. */
-    void measureUsableBytes(LongConsumer onMeasured) {
+    /** Runs repair, and passes the disk's free space to onMeasured, on the agent's thread. A disk that fails has none. */
+    void measureUsableBytes(Work repair, LongConsumer onMeasured) {
         AtomicLong usableBytes = new AtomicLong();
         submitWork(
-                "measure the free disk space",
-                () -> usableBytes.set(disk.getFileSystem().getUsableBytes()),
+                "check the agent's disk",
+                () -> {
+                    usableBytes.set(disk.getFileSystem().getUsableBytes());
+                    repair.run();
+                },
                 _ -> onMeasured.accept(usableBytes.get()));
     }
 

@@ -252,7 +252,7 @@ public final class NodeAgent {
                 // The controller then selects this node for nothing, and PrepareStop replaces its replicas.
                 reports.addUsableDiskBytes(0);
             } else {
-                fileTasks.measureUsableBytes(reports::addUsableDiskBytes);
+                fileTasks.measureUsableBytes(replicas.planMarkerRepair(), reports::addUsableDiskBytes);
             }
         }
         boolean operationInProgress = false;

@@ -170,6 +170,16 @@ public final class NodeFiles {
         files.syncDirectory();
     }
 
+    /** Stores each of markers whose shard has none. */
+    void restoreMarkers(List<Marker> markers) throws IOException {
+        SortedMap<Integer, Marker> storedMarkers = readMarkers();
+        for (Marker marker : markers) {
+            if (!storedMarkers.containsKey(marker.shardId())) {
+                replaceMarker(null, marker);
+            }
+        }
+    }
+
     void deleteReplicaFiles(int shardId) throws IOException {
         ShardReplica.deleteFiles(host.getReplicaFiles(shardId));
     }

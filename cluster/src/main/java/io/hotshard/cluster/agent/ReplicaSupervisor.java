@@ -87,6 +87,12 @@ final class ReplicaSupervisor {
                 .toList();
     }
 
+    /** Returns work that stores the markers which another program has removed. A replica without one would never be deleted. */
+    FileTasks.Work planMarkerRepair() {
+        List<Marker> markers = List.copyOf(markersByShardId.values());
+        return () -> files.restoreMarkers(markers);
+    }
+
     void applyState(ClusterState newState) {
         state = newState;
         assignedKindsByShardId.clear();
