@@ -12,7 +12,7 @@ and recovery must tell a torn last write (discard it) from damage to synced data
 | Question | Choice | Rejected (reasoned about, not built) |
 |---|---|---|
 | Stale records in a reused file | Each record's checksummed header names its segment sequence and its offset. | A checksum chain: a follower that receives the same entry again after a torn write would revive the stale record behind it. |
-| Truncation | One more record. Each opening starts a new segment, so no offset of a segment ever gets two records. | Overwriting in place needs the old tail zeroed and synced first, during a failover. One segment per truncation costs 16 MiB each. |
+| Truncation | One more record. Each opening starts a new segment, so no offset of a segment ever gets two records. On a [full disk](../bugs/storage/full-file-system-closes-replica.md), it zeroes the tail instead. | Overwriting in place needs the old tail zeroed and synced first, during a failover. One segment per truncation costs 16 MiB each. |
 | Torn or damaged? | The first record of a group is flagged. One group is unsynced at a time, so a flagged record after a bad one proves damage. | A separate file with the synced length costs a second fsync per commit. |
 | Rollover | A file's name is only an identity. Its sequence is in its header, which shares the first group's write. | Renaming a spare file puts a directory fsync on the commit path. |
 | Compaction and reset | The newest header names the oldest retained segment, so each is one atomic write, and a missing file is noticed. | Deleting files in order makes a damaged oldest header look like a finished deletion. |

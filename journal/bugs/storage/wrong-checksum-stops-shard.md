@@ -10,7 +10,7 @@
 
 A backup's read of the log still restarted its replica after a read error. It now gets a refusal, and the backup copies another replica.
 
-**Cost.** The former leader keeps its damaged file until its next checkpoint or restart.
+**Cost.** The former leader kept its damaged file, until [a later fix](detected-damage-never-repaired.md).
 
 **Limit.** A wrong checksum in a read for a call, a move, a backup or the feed still restarts the replica, which is how it gets repaired.
 
