@@ -43,7 +43,7 @@ final class FullFileSystemTest {
                     assertFalse(log.wasDamaged(), "seed=" + seed);
                     assertTrue(log.getLastIndex() >= durableIndex, "seed=" + seed);
                     // A torn group of an earlier opening has records at the same offsets.
-                    long term = 2 + openingCount;
+                    long term = 2L + openingCount;
                     for (long index = 2; index <= log.getLastIndex(); index++) {
                         assertTrue(log.getTerm(index - 1) <= log.getTerm(index), "seed=" + seed);
                     }
