@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.codec.ByteWriter;
@@ -422,6 +423,31 @@ final class LoanScenarioTest {
         requests.executeRequest(
                 SystemFunctions.DELETE_ROWS,
                 SystemFunctions.DeletionStep.createFirstStep(COUNTERS.getPartitionKind(), counter.partitionId(), null));
+
+        assertEquals(List.of(), requests.exportTable(COUNTERS));
+    }
+
+    @Test
+    void deletesPartitionOnAFullDiskOnceItsLentRowHasReturned() {
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.getHosts(OWNER)
+                .forEach(
+                        host -> host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + 24 * 1024));
+        scenario.cluster.runFor(5_000);
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, 1))
+                        .awaitError()
+                        .code());
+        scenario.cluster.getEvents().schedule(500 * EventQueue.MS, returns::releaseFrames);
+        Requests requests = scenario.cluster.getRequests();
+
+        requests.executeRequest(
+                        SystemFunctions.DELETE_ROWS,
+                        SystemFunctions.DeletionStep.createFirstStep(
+                                COUNTERS.getPartitionKind(), counter.partitionId(), null))
+                .requireResult();
 
         assertEquals(List.of(), requests.exportTable(COUNTERS));
     }

@@ -30,10 +30,10 @@ final class LegacyJar {
         this.loader = loader;
     }
 
-    /** Returns false if this version is known to lack the function, or to declare the same home. Thread-safe. */
+    /** Returns false if signature changes no array home, and this version is known to lack it or to select the same home. Thread-safe. */
     boolean mayHaveOtherHome(FunctionSignature signature) {
         Map<String, HomeRule> homes = homesByFunctionName;
-        if (homes == null) {
+        if (homes == null || signature.mayChangeArrayHome()) {
             return true;
         }
         HomeRule home = homes.get(signature.name());
@@ -62,13 +62,13 @@ final class LegacyJar {
         return catalog;
     }
 
-    /** A revised function counts as computed, because its results can be in several partitions. */
+    /** A revised function counts as computed, because its results can be in several partitions. So does a changed array. */
     private static Map<String, HomeRule> indexHomes(Catalog catalog) {
         Map<String, HomeRule> homes = new HashMap<>();
         for (FunctionSchema function : catalog.getSchema().functions()) {
             if (function.home() != null) {
-                homes.put(
-                        function.name(), function.revised() ? HomeRule.COMPUTED : HomeRule.parseText(function.home()));
+                boolean isComputed = function.revised() || LegacyVersions.mayChangeArrayHome(catalog, function.name());
+                homes.put(function.name(), isComputed ? HomeRule.COMPUTED : HomeRule.parseText(function.home()));
             }
         }
         return homes;
