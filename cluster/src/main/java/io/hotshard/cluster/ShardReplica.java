@@ -62,8 +62,6 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
 
-    /** The log that a leader keeps for a lagging follower, and any replica for a backup, in checkpoint intervals. */
-    private static final int RETAINED_CHECKPOINT_INTERVALS = 8;
     /** What a learner is sent besides twice the log's own rate: at most one 1 MiB frame per 31 ms on an idle shard. */
     private static final long LEARNER_BYTES_PER_SECOND = 32L << 20;
 
@@ -135,7 +133,7 @@ public final class ShardReplica implements AutoCloseable {
                 shardId,
                 options.clusterCreationTimeMs(),
                 options.electionTimeoutMs(),
-                RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
+                options.getMaxRetainedLogBytes(),
                 LEARNER_BYTES_PER_SECOND,
                 arbiterFiles == null
                         ? store.wasDamaged()
@@ -186,7 +184,7 @@ public final class ShardReplica implements AutoCloseable {
                 resources,
                 disk::isSpaceNeeded,
                 load::getCompetingCallsPerSecond,
-                RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
+                options.getMaxRetainedLogBytes());
 
         this.leadership = new LeadershipPolicy(shardId, engine, resources, load);
         this.logCacheHeap = environment.heapBudget().openAccount(HeapPool.LOG_CACHES);
@@ -257,10 +255,12 @@ public final class ShardReplica implements AutoCloseable {
             CheckpointedShardStore.deleteUnfinishedFiles(environment.disk());
             RetainedLog.deleteFiles(files);
         }
+        // An arbiter is never paused for lack of space, so it stays closed until another node replaces it.
         SegmentedLog log = SegmentedLog.open(
                 environment.disk(),
                 options.logSegmentBytes(),
-                environment.random().nextLong());
+                environment.random().nextLong(),
+                arbiterFiles == null);
         ShardStore store;
         try {
             environment.diskBudget().recordUsableBytes(files.getUsableBytes());

@@ -69,6 +69,14 @@ sealed interface Message {
             List<LogEntry> entries)
             implements Message {}
 
+    /** Carries the entries that follow a candidate's log; see {@link SuffixTransfer}. From cluster version 3 on. */
+    record LogSuffix(Append append) implements Message {
+        @Override
+        public Header header() {
+            return append.header();
+        }
+    }
+
     /** One chunk of the checkpoint at position. An empty chunk is the last. See {@link TransferAdmission}. */
     record CheckpointChunk(
             Header header,
@@ -88,7 +96,7 @@ sealed interface Message {
     /** Permits a follower to delete its checkpoint, if it has acknowledged no entry after storedIndex. */
     record DiscardPermit(Header header, long sequence, long storedIndex) implements Message {}
 
-    /** Asks a leader for a {@link RebuildPermit}, for a replica that cannot open. From cluster version 3 on. */
+    /** Asks a leader for a {@link RebuildPermit}, for a replica that cannot open or has a damaged result file. From cluster version 3 on. */
     record RebuildRequest(Header header, long requestId) implements Message {}
 
     /** States that a majority of other data replicas has durably stored the log that the leader had at the request's arrival. */
