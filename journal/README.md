@@ -176,6 +176,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Incomplete TLS records took memory outside the budget](bugs/access/incomplete-tls-records.md)
 - [A caller without a token stopped a node](bugs/access/input-without-a-token.md)
 - [Calls with large bodies made `deploy` fail](bugs/access/large-calls-refuse-deploy.md)
+- [Leads about connections and memory that led to no change](bugs/access/leads-of-connections.md)
 - [A revoked token's writes and commands committed](bugs/access/outdated-token-list.md)
 - [A flood of pipelined scrapes failed other scrapes](bugs/access/pipelined-scrapes-fail-other-scrapes.md)
 - [Security procedures failed when interrupted, on a full list, or after an upgrade](bugs/access/procedures-cannot-be-repeated.md)
@@ -185,6 +186,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A revoked token kept an operator's limits on its connection](bugs/access/revoked-token-on-public-route.md)
 - [Bodies of one-byte chunks without a token stalled a node](bugs/access/small-chunks.md)
 - [Valid clients that connected at once closed each other's connections](bugs/access/split-heads.md)
+- [TLS handshakes without a token had no limit](bugs/access/unlimited-handshakes.md)
+- [Scrapes that were never read failed other scrapes](bugs/access/unread-scrapes.md)
 
 ### Backup
 
@@ -253,7 +256,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A cold front end charged its JSON parsing to the application](bugs/clients/json-parsing-counts-as-cpu-time.md)
 - [Large calls to an unavailable shard delayed a TypeScript client's other calls](bugs/clients/large-typescript-calls-delay-small-ones.md)
 - [Timeouts under overload made every client request the directory](bugs/clients/timeouts-request-directory.md)
-- [A half-close over TLS drops the response](bugs/clients/tls-half-close.md)
+- [A half-close over TLS dropped the response](bugs/clients/tls-half-close.md)
 - [Commands and clients kept the nodes of their start](bugs/clients/tools-keep-initial-nodes.md)
 - [A truncated error message ended in half a character](bugs/clients/truncation-splits-surrogates.md)
 - [The TypeScript client kept choosing a bad node](bugs/clients/typescript-bad-node.md)
@@ -312,6 +315,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Deploy
 
 - [The crash of a node with a new `application.jar` stopped all writes](bugs/deploy/announced-jar-stops-writes.md)
+- [A home selector that is an anonymous class counts as computed](bugs/deploy/anonymous-selector-is-computed.md)
 - [After a rollback, an element got the appended field of another](bugs/deploy/appended-field-of-another-element.md)
 - [No node got the application once the initial nodes were replaced](bugs/deploy/application-after-node-replacement.md)
 - [A function that printed hung its nodes behind a stalled log collector](bugs/deploy/application-output-hangs-nodes.md)
@@ -362,6 +366,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Feed
 
+- [A blocked reader counted as a wait for a large page](bugs/feed/blocked-reader-times-out-large-page.md)
 - [The feed split and reordered transactions on borrowed rows](bugs/feed/borrowed-rows-split-and-reorder-transactions.md)
 - [The feed reported one write twice](bugs/feed/cached-row-repeats-a-put.md)
 - [Kafka tasks beyond the limit of streams never delivered](bugs/feed/consumers-wait-for-a-stream-for-ever.md)
@@ -452,6 +457,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Rows took twice `rowMemoryBytes`](bugs/memory/rows-exceed-row-memory.md)
 - [A cache in a static field halted the node](bugs/memory/static-data-halts-node.md)
 - [A swallowed OutOfMemoryError lost acknowledged transactions](bugs/memory/swallowed-out-of-memory-error.md)
+- [HTTP requests held more than they were charged](bugs/memory/uncharged-http-requests.md)
 - [One large deletion ended every leader](bugs/memory/undo-log-exhausts-heap.md)
 - [Unread replies of many connections exceed a node's memory](bugs/memory/unread-replies-exceed-node-memory.md)
 - [A waiting call kept its decoded arguments and its version](bugs/memory/waiting-call-keeps-arguments.md)
@@ -483,6 +489,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Single calls took over a second after the loss of adjacent nodes](bugs/network/slow-calls-after-adjacent-nodes-are-lost.md)
 - [A slow link or disk caused elections and transfers without end](bugs/network/slow-link-causes-elections.md)
 - [On a slow link, the Java client completed no call](bugs/network/slow-link-livelock.md)
+- [Slow peers made frames for healthy peers drop](bugs/network/slow-peers-fill-send-pool.md)
 - [A repair alternated between two nodes that its leader could not reach](bugs/network/unreachable-learners-alternate.md)
 - [Unsent frames had no limit for the node](bugs/network/unsent-peer-frames.md)
 
@@ -490,6 +497,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [`status --check` passed although a shard lacked acknowledged commits](bugs/operations/check-ignores-missing-commits.md)
 - [One faulty entry of the cluster file failed commands and Java clients](bugs/operations/commands-fail-through-first-node.md)
+- [Commands that accepted the impossible, or named a false cause](bugs/operations/commands-mislead.md)
 - [Commands reached only the first address of a host name](bugs/operations/commands-use-first-address.md)
 - [Commands failed when they were repeated or ran at once](bugs/operations/concurrent-commands.md)
 - [The console showed stale rows, ambiguous numbers and traffic that it had not measured](bugs/operations/console-misleads.md)
@@ -499,6 +507,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The application token could read and write the directory](bugs/operations/directory-access.md)
 - [Equally busy nodes reported unequal loads](bugs/operations/equal-nodes-report-unequal-loads.md)
 - [`export` wrote what an overridden accessor returns](bugs/operations/export-calls-accessors.md)
+- [`export` advised an option that failed](bugs/operations/export-of-removed-table.md)
 - [`reset-expiry-floor` failed while a shard changed its leader](bugs/operations/floor-reset-fails-during-handover.md)
 - [A nearly full cluster could neither grow nor shrink](bugs/operations/full-cluster-cannot-be-resized.md)
 - [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
@@ -507,8 +516,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An idle cluster whose disks returned errors was `HEALTHY`](bugs/operations/idle-cluster-with-failing-disks.md)
 - [An idle cluster with hung disks was `HEALTHY`](bugs/operations/idle-cluster-with-hung-disks.md)
 - [`status` called a restart safe while an idle connection was cut](bugs/operations/idle-cut-called-safe.md)
+- [After a rollback, `import` refused its own export, and could not repair a row](bugs/operations/import-after-rollback.md)
+- [`import` stored other values for three kinds of cells, and refused three common ones](bugs/operations/import-misreads-cells.md)
 - [`import` stored 110 of 1,000 rows, and other values than its file had](bugs/operations/import-misreads-tab-separated-files.md)
 - [`import` refused a line that `export` wrote, and failed on large stored rows](bugs/operations/import-refuses-large-rows.md)
+- [Two applications trusted rows that an operator had changed](bugs/operations/imported-wallet-and-deleted-address.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
 - [`isolate` failed while the controller's view was incomplete](bugs/operations/isolate-before-all-reports.md)
@@ -520,6 +532,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Small faults at the edges of a node](bugs/operations/proxies-launcher-and-console.md)
 - [A node was ready while its replicas were rejoining](bugs/operations/ready-before-verification.md)
 - [No partition was hot while most of its calls were refused](bugs/operations/refused-partition-not-hot.md)
+- [Refuted suspicions about `import`, `delete-partition` and the commands](bugs/operations/refuted-import-suspicions.md)
 - [A node that returned after its repair stopped creating replicas](bugs/operations/removal-check-never-ends.md)
 - [`remove-node` with two arbiters stopped the directory for good](bugs/operations/removal-with-two-arbiters-destroys-directory.md)
 - [The next owner of a removed node's address could end nodes](bugs/operations/removed-address-ends-nodes.md)
@@ -527,6 +540,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`delete-partition` deleted the scheduled calls of another partition with the same hash](bugs/operations/scheduled-calls-of-shared-hash.md)
 - [Errors printed secrets, and a caller's text forged log lines](bugs/operations/secrets-and-forged-lines.md)
 - [The stopped nodes of an ended isolation could not be removed](bugs/operations/spare-shard-blocks-removal.md)
+- [A node with a stalled disk took over 12 s to exit](bugs/operations/stalled-disk-delays-exit.md)
 - [A shard with a stalled executor was healthy, and not hot](bugs/operations/stalled-executor-called-healthy.md)
 - [A stalled log collector hung every node](bugs/operations/stalled-log.md)
 - [`status` asked for more nodes than a shard needed](bugs/operations/status-asks-for-too-many-nodes.md)
@@ -548,6 +562,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`recover` reported an intact range as lost](bugs/recovery/intact-range-reported-as-lost.md)
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
+- [`recover` lost intact commits behind a damaged checkpoint](bugs/recovery/recover-loses-log-behind-damaged-checkpoint.md)
 - [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)
 - [`recover` named no half-applied transaction after a change of leader](bugs/recovery/recover-omits-half-applied-shards.md)
 - [`recover` overwrote a replica that was still loading](bugs/recovery/recover-overwrites-loading-replica.md)
@@ -586,11 +601,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A node that changed its role in one version had no replica](bugs/replication/role-change-in-one-version.md)
 - [Slow disks blocked the removal of a leader](bugs/replication/slow-disks-block-handover.md)
 - [A leader with a slow CPU kept leading](bugs/replication/slow-leader-keeps-leading.md)
+- [A replica with a slow disk or link was never promoted](bugs/replication/slow-replica-never-promoted.md)
 - [A batch of slow ticketing calls deposed its leader](bugs/replication/slow-round-causes-election.md)
 - [A shard's only replica took damage to its last commit for a torn write](bugs/replication/sole-voter-loses-last-group.md)
 
 ### Requests
 
+- [A request with a `byte[]` home could not be cancelled during a pause](bugs/requests/array-request-cannot-be-cancelled.md)
+- [A request with a changed `byte[]` home executed twice after a deploy](bugs/requests/array-request-executes-twice.md)
 - [A request whose `byte[]` home had no record was reported as cancelled](bugs/requests/array-result-without-home-record.md)
 - [A second execution got the argument list that the first had changed](bugs/requests/changed-argument-list.md)
 - [An executed request was reported as cancelled](bugs/requests/changed-array-home.md)
@@ -604,12 +622,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
 - [`HIGH` calls of a large crowd waited for credit and for answers](bugs/requests/high-priority-latency.md)
 - [A shard recovered late from an overload of slow `HIGH` calls](bugs/requests/high-priority-overload.md)
+- [An `alsoAccesses` selector that threw failed the call](bugs/requests/hint-fails-call.md)
 - [A change of a computed home failed valid requests for good](bugs/requests/home-change-fails-recorded-request.md)
 - [A deploy that declares a new home partition refuses valid HTTP calls](bugs/requests/home-change-refuses-calls.md)
 - [A Java retry of an HTTP call got a conflict](bugs/requests/java-retry-of-http-call-conflicts.md)
 - [One large scheduled call made every backup impossible to restore](bugs/requests/large-scheduled-call.md)
 - [A scheduled call's first retry could take 60 s](bugs/requests/late-first-retry.md)
 - [An HTTP retry of a Java call executed twice after a deploy](bugs/requests/lookup-conflict-executes-twice.md)
+- [Release 0.4.0's Java client could not reach a result behind a salted record](bugs/requests/old-client-behind-salted-record.md)
 - [Behind a proxy that repeats requests, an applied call ended with NOT_APPLIED](bugs/requests/proxy-retry-not-applied.md)
 - [A retry executed twice after a deploy that ended a quarantine](bugs/requests/quarantined-constructor-skips-lookup.md)
 - [A deploy that changed a read's home made Java clients time out](bugs/requests/read-home-change.md)
@@ -617,6 +637,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A refund to a deleted wallet was rejected, or made its amounts negative](bugs/requests/refund-to-deleted-wallet.md)
 - [The retry of an applied request was reported as not applied](bugs/requests/refusal-stored-in-old-home.md)
 - [A refused batch reported the cancellation of a committed write as not applied](bugs/requests/refused-batch-with-cancellation.md)
+- [Suspicions about homes and IDs that needed no fix](bugs/requests/refuted-suspicions.md)
 - [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
 - [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)
 - [A retry through another kind of client got REQUEST_ID_CONFLICT](bugs/requests/retry-conflicts-between-clients.md)
@@ -639,11 +660,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A follower whose files were removed dropped its rows if a checkpoint was due](bugs/storage/checkpoint-after-removed-files.md)
 - [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
+- [A replica that had found its own damage stayed damaged](bugs/storage/detected-damage-never-repaired.md)
 - [A full disk and a power loss left a shard without a leader](bugs/storage/discard-blocks-restart.md)
 - [A completely full file system prevented the discard of a checkpoint](bugs/storage/discard-marker-needs-space.md)
 - [A disk task before the detection of removed files dropped the rows in memory](bugs/storage/disk-task-before-detected-removal.md)
 - [A full disk refused `delete-partition`](bugs/storage/full-disk-refuses-delete-partition.md)
+- [A replica could not open on a completely full file system](bugs/storage/full-file-system-closes-replica.md)
 - [Accepted settings kept a node from starting](bugs/storage/large-segment.md)
+- [Small faults in storage and recovery](bugs/storage/leads-on-disks-and-recovery.md)
 - [The log filled a disk for good](bugs/storage/log-fills-disk.md)
 - [A log without its checkpoint was deleted with the only copy of a commit](bugs/storage/log-without-checkpoint-deleted.md)
 - [A replica without space for two checkpoints stayed behind, or stayed full](bugs/storage/no-space-for-two-checkpoints.md)

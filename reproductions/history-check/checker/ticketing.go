@@ -10,7 +10,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// The sequential model follows docs/ticketing.md. A group has 4 wallets and 2 events. An event has the sections a
+// The sequential model follows docs/reference/ticketing.md. A group has 4 wallets and 2 events. An event has the sections a
 // (seats 0 to 2) and b (3 to 5), and after addSection c (6 and 7). Each section is one row.
 const (
 	seatFree = iota
