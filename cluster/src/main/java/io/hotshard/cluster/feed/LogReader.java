@@ -37,6 +37,20 @@ public record LogReader(Replica replica, SegmentedLog log, ReadRetrier retrier) 
         continueRead(afterIndex, getReadableIndex(), maxBytes, admission, new ArrayList<>(), onRead);
     }
 
+    /** Does the same, but continues beyond maxBytes and the end of a retained file until it has read a batch. */
+    void readThroughBatch(long afterIndex, int maxBytes, ReadAdmission admission, Consumer<List<LogEntry>> onRead) {
+        readEntries(afterIndex, maxBytes, admission, entries -> {
+            if (entries.isEmpty() || entries.stream().anyMatch(Replica::isBatch)) {
+                onRead.accept(entries);
+                return;
+            }
+            readThroughBatch(entries.getLast().index(), maxBytes, admission, laterEntries -> {
+                laterEntries.addAll(0, entries);
+                onRead.accept(laterEntries);
+            });
+        });
+    }
+
     private void continueRead(
             long afterIndex,
             long lastIndex,

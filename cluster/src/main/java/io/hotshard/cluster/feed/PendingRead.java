@@ -10,6 +10,7 @@ import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SnapshotKey;
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -156,7 +157,7 @@ final class PendingRead {
         };
         readCount.increment();
         int readBytes = steps.isEmpty() ? maxBytes : SNAPSHOT_LOG_FACTOR * maxBytes;
-        source.log.readEntries(afterIndex, readBytes, admission, entries -> {
+        Consumer<List<LogEntry>> onRead = entries -> {
             boolean hasUnreadEntries = entries.size() < entryCount;
             Supplier<byte[]> encoder = () -> {
                 page.mergeChanges(entries, steps);
@@ -172,7 +173,13 @@ final class PendingRead {
             } else {
                 source.disk.submit(Disk.Queue.READ, _ -> encoder.get(), onEncoded);
             }
-        });
+        };
+        // A cursor with a handoff has no position before its activation batch, so a shorter page would repeat forever.
+        if (cursors.stream().anyMatch(cursor -> cursor.handoff() != null && cursor.logIndex() == afterIndex)) {
+            source.log.readThroughBatch(afterIndex, readBytes, admission, onRead);
+        } else {
+            source.log.readEntries(afterIndex, readBytes, admission, onRead);
+        }
     }
 
     private byte[] encodePage(PageBuilder page, int cost, boolean hasUnreadEntries) {
