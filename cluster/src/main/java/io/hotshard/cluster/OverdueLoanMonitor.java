@@ -21,8 +21,8 @@ final class OverdueLoanMonitor {
     /** Covers the detection, and the shorter loans that have overlapped before the overdue one. */
     private static final int PINNED_INTERVAL_COUNT = 6;
 
-    /** Covers the detection of a loan that was open before the replica's opening. */
-    private static final int RECOVERY_INTERVAL_COUNT = 4;
+    /** Covers the detection of a loan that was open before the replica's opening. A load of rows or a pause delays the samples. */
+    private static final int RECOVERY_SAMPLE_COUNT = 4;
 
     private static final long NO_LOAN_ID = Long.MIN_VALUE;
 
@@ -33,9 +33,8 @@ final class OverdueLoanMonitor {
     /** The last retained index at the opening if the checkpoint has a loan or a fence, or else 0. */
     private final long recoveredIndex;
 
-    private long firstUpdateMs = Long.MAX_VALUE;
     private boolean isOverdue;
-    private boolean hasSample;
+    private long sampleCount;
     private long sampleTimeMs;
 
     /** The highest ID that a loan can have had at the last sample. */
@@ -55,14 +54,12 @@ final class OverdueLoanMonitor {
     long updatePins(long monotonicMs, long retentionMs) {
         long intervalMs = Math.min(MAX_SAMPLE_INTERVAL_MS, retentionMs / MIN_SAMPLES_PER_RETENTION);
         boolean canPin = clusterVersion.getAsInt() >= ClusterVersions.V3;
-        firstUpdateMs = Math.min(firstUpdateMs, monotonicMs);
-        if (!store.isLoadingRows() && canPin && (!hasSample || monotonicMs - sampleTimeMs >= intervalMs)) {
+        if (!store.isLoadingRows() && canPin && (sampleCount == 0 || monotonicMs - sampleTimeMs >= intervalMs)) {
             sampleLoans(store.getRows());
             sampleTimeMs = monotonicMs;
         }
         // No sample has covered the downtime, so the pinned period is then measured from the last compaction before it.
-        boolean isRecovering =
-                canPin && recoveredIndex > 0 && monotonicMs - firstUpdateMs < RECOVERY_INTERVAL_COUNT * intervalMs;
+        boolean isRecovering = canPin && recoveredIndex > 0 && sampleCount <= RECOVERY_SAMPLE_COUNT;
         long referenceMs = isRecovering ? retained.getCompactionTimeMs(recoveredIndex, monotonicMs) : monotonicMs;
         long pinStartMs = referenceMs - PINNED_INTERVAL_COUNT * intervalMs;
         if (isOverdue) {
@@ -77,11 +74,11 @@ final class OverdueLoanMonitor {
     private void sampleLoans(RowStore rows) {
         LongSummaryStatistics loanIds = StoredLoans.summarizeLoanIds(rows);
         boolean hasFence = StoredLoans.hasFence(rows);
-        if (hasSample) {
+        if (sampleCount > 0) {
             isOverdue = maxSampledLoanId != NO_LOAN_ID
                     && (hasFence || (loanIds.getCount() > 0 && loanIds.getMin() <= maxSampledLoanId));
         }
         maxSampledLoanId = hasFence ? Long.MAX_VALUE : loanIds.getMax();
-        hasSample = true;
+        sampleCount++;
     }
 }

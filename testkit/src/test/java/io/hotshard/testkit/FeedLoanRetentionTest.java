@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed while a loan outlasts the retention of the entry that granted it. */
 final class FeedLoanRetentionTest {
@@ -69,7 +71,23 @@ final class FeedLoanRetentionTest {
     }
 
     @Test
-    void retainsWithheldChangesIfTheOwnerStopsBeforeItPinsThem() {
+    void deliversWithheldChangesThatARunningConsumerHasDiscarded() {
+        SimulatedConsumer consumer = startConsumer();
+        consumer.restartProcess(false, false, 1024);
+        HeldFrames returns = withholdChanges();
+        scenario.sendPaddedCall(INCREMENT, OWNER, List.of(scenario.getCounterId(OWNER, 2)), 8 * 1024)
+                .awaitResult();
+        readUntilLogExpires(consumer);
+
+        returns.releaseFrames();
+        scenario.waitUntil(() -> consumer.storePage() && consumer.getPartialPageCount() > 0);
+
+        assertEquals(3, listCommitIds(consumer, counter).size());
+    }
+
+    @ParameterizedTest(name = "pausesAfterOpening={0}")
+    @ValueSource(booleans = {false, true})
+    void retainsWithheldChangesIfTheOwnerStopsBeforeItPinsThem(boolean pausesAfterOpening) {
         long retentionMs = 40_000;
         setRetention(new ChangeRetention(retentionMs, Long.MAX_VALUE));
         SimulatedConsumer consumer = startConsumer();
@@ -80,6 +98,13 @@ final class FeedLoanRetentionTest {
         scenario.getHosts(OWNER).forEach(ReplicaHost::closeReplica);
         scenario.cluster.runFor(2 * retentionMs);
         scenario.getHosts(OWNER).forEach(ReplicaHost::openReplica);
+        if (pausesAfterOpening) {
+            // Like a long load of rows, this delays the samples.
+            scenario.cluster.runFor(500);
+            scenario.getHosts(OWNER).forEach(host -> host.getNode().pauseProcess());
+            scenario.cluster.runFor(retentionMs);
+            scenario.getHosts(OWNER).forEach(host -> host.getNode().resumeProcess());
+        }
         readPages(consumer, 3 * RETENTION_MS);
 
         assertRestartDeliversWithheldChanges(consumer, returns);
