@@ -108,7 +108,7 @@ final class ChangeStream implements AutoCloseable {
                                 List.copyOf(changesByKey.values()),
                                 line.required("cursor").asText());
                     }
-                    case "ERROR" -> throw createError(line);
+                    case "ERROR" -> throw createError(line, true);
                     default -> {
                         Object key = pageLength > MAX_VERBATIM_PAGE_LENGTH && line.has("key")
                                 ? List.of(
@@ -163,7 +163,7 @@ final class ChangeStream implements AutoCloseable {
             InputStream error = request.getErrorStream();
             throw error == null
                     ? new IOException("statusCode=" + request.getResponseCode())
-                    : createError(MAPPER.readTree(error));
+                    : createError(MAPPER.readTree(error), false);
         }
         lines = new BufferedReader(new InputStreamReader(request.getInputStream(), StandardCharsets.UTF_8));
         return lines;
@@ -232,11 +232,13 @@ final class ChangeStream implements AutoCloseable {
         return nodeUrls;
     }
 
-    /** Returns the exception for an error that another node may not have, and throws any other. */
-    private IOException createError(JsonNode error) {
+    /** Returns the exception for an error that another node may not have, and throws any other. A started stream has the tables. */
+    private IOException createError(JsonNode error, boolean isStarted) {
         String code = error.path("error").asText();
         String message = code + ": " + error.path("message").asText();
-        if (FINAL_ERRORS.contains(code) || (REFUSALS.contains(code) && nodes.recordRefusal())) {
+        if (FINAL_ERRORS.contains(code)
+                || (isStarted && code.equals("INVALID_ARGUMENT"))
+                || (REFUSALS.contains(code) && nodes.recordRefusal())) {
             throw new ConnectException(message);
         }
         return code.equals("OVERLOADED") ? new OverloadException(message) : new IOException(message);

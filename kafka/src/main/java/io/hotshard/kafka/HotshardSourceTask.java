@@ -1,12 +1,17 @@
 package io.hotshard.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -27,7 +32,11 @@ public final class HotshardSourceTask extends SourceTask {
     /** Keeps the stored cursor of tables without changes from expiring. */
     private static final long IDLE_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+
     private ConnectorSettings settings;
+    private RecordSizeLimit sizeLimit;
+    private long nextWarningNs = System.nanoTime();
     private ChangeStream stream;
     private SliceOffsets offsets;
     private boolean canWriteRecords;
@@ -52,6 +61,7 @@ public final class HotshardSourceTask extends SourceTask {
     @Override
     public void start(Map<String, String> properties) {
         settings = ConnectorSettings.parseProperties(properties);
+        sizeLimit = RecordSizeLimit.parseProperties(properties);
         offsets = new SliceOffsets(context.offsetStorageReader(), settings);
         cursor = offsets.readCursor();
         cursorTimeNs = System.nanoTime() - IDLE_CURSOR_INTERVAL_NS;
@@ -71,6 +81,10 @@ public final class HotshardSourceTask extends SourceTask {
         }
         awaitsFirstOffset = awaitsFirstOffset && offsets.readCursor().isEmpty();
         canWriteRecords = canWriteRecords || offsets.canWriteRecords();
+        if (!canWriteRecords && System.nanoTime() - nextWarningNs >= 0) {
+            LOGGER.warn("Slice {} waits until the task of slice 0 has stored an offset", settings.formatSlice());
+            nextWarningNs = System.nanoTime() + WARNING_INTERVAL_NS;
+        }
         if (awaitsFirstOffset || !canWriteRecords) {
             Thread.sleep(RETRY_DELAY_MS);
             return List.of();
@@ -141,14 +155,37 @@ public final class HotshardSourceTask extends SourceTask {
 
     private SourceRecord createChangeRecord(JsonNode change) {
         JsonNode row = change.get("row");
-        SourceRecord record = createRecord(
-                change.required("table").asText(),
-                change.required("key").toString(),
-                row == null ? null : row.toString());
+        String table = change.required("table").asText();
+        String key = change.required("key").toString();
+        String value = row == null ? null : row.toString();
+        SourceRecord record;
+        if (value != null && sizeLimit.isExceededBy(key, value)) {
+            LOGGER.warn(
+                    "Compressing a row of table {} with commitId={}, whose JSON exceeds {}={}",
+                    table,
+                    change.path("commitId"),
+                    RecordSizeLimit.MAX_REQUEST_SIZE,
+                    sizeLimit.maxBytes());
+            record = createRecord(table, key, compressValue(value));
+            record.headers().addString("hotshard.encoding", "gzip+base64");
+        } else {
+            record = createRecord(table, key, value);
+        }
         for (String name : List.of("type", "commitId", "timeMs")) {
             record.headers().addString("hotshard." + name, change.required(name).asText());
         }
         return record;
+    }
+
+    /** A row has at most 64 KiB, so nearly all of a larger JSON text is repeated field names. */
+    private static String compressValue(String value) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(value.getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Base64.getEncoder().encodeToString(bytes.toByteArray());
     }
 
     private SourceRecord createRecord(String topicSuffix, String key, @Nullable String value) {

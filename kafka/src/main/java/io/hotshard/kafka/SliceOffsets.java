@@ -8,16 +8,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of one slice. Kafka keeps those of earlier slice counts, so each offset has a generation, which increases
- * whenever the count changes. The first slices of all counts determine it. An offset without one belongs to generation 1.
+ * whenever the count changes. The first slices of all counts determine it. A legacy offset, which release 0.4.0's plugin
+ * writes, has none. It is resumed unless another count has run since it was written.
  */
 final class SliceOffsets {
     private static final String CURSOR_KEY = "cursor";
     private static final String GENERATION_KEY = "generation";
+    private static final String LEGACY_CHECKSUM_KEY = "legacyChecksum";
+    private static final String RESUMES_LEGACY_KEY = "resumesLegacy";
 
     private final OffsetStorageReader reader;
     private final Map<String, String> partition;
     private final Map<String, String> firstPartition;
     private final long generation;
+    private final boolean resumesLegacyOffset;
+
+    /** Of the other counts' legacy offsets. It tells the next generation whether the old plugin has run since. */
+    private final long legacyChecksum;
 
     SliceOffsets(OffsetStorageReader reader, ConnectorSettings settings) {
         this.reader = reader;
@@ -31,8 +38,20 @@ final class SliceOffsets {
                 .mapToLong(SliceOffsets::parseGeneration)
                 .max()
                 .orElse(0);
-        boolean isLatestCount = maxGeneration > 0 && parseGeneration(offsets.get(firstPartition)) == maxGeneration;
+        Map<String, Object> firstOffset = offsets.get(firstPartition);
+        boolean isLatestCount = maxGeneration > 0 && parseGeneration(firstOffset) == maxGeneration;
         generation = isLatestCount ? maxGeneration : maxGeneration + 1;
+        long totalChecksum = offsets.values().stream()
+                .mapToLong(SliceOffsets::computeLegacyChecksum)
+                .sum();
+        legacyChecksum = totalChecksum - computeLegacyChecksum(firstOffset);
+        boolean followsRollback = isLegacy(firstOffset)
+                && offsets.values().stream()
+                        .noneMatch(offset -> parseGeneration(offset) == maxGeneration
+                                && parseNumber(offset, LEGACY_CHECKSUM_KEY) == totalChecksum);
+        resumesLegacyOffset = generation == 1
+                || followsRollback
+                || (isLatestCount && firstOffset != null && Boolean.TRUE.equals(firstOffset.get(RESUMES_LEGACY_KEY)));
     }
 
     Map<String, String> getPartition() {
@@ -40,20 +59,30 @@ final class SliceOffsets {
     }
 
     Map<String, Object> createOffset(String cursor) {
-        return Map.of(CURSOR_KEY, cursor, GENERATION_KEY, generation);
+        return Map.of(
+                CURSOR_KEY,
+                cursor,
+                GENERATION_KEY,
+                generation,
+                LEGACY_CHECKSUM_KEY,
+                legacyChecksum,
+                RESUMES_LEGACY_KEY,
+                resumesLegacyOffset);
     }
 
     /** Returns an empty string if this generation has stored no cursor for the slice. */
     String readCursor() {
         Map<String, Object> offset = reader.offset(partition);
-        return offset != null && Math.max(1, parseGeneration(offset)) == generation
+        return offset != null && (isLegacy(offset) ? resumesLegacyOffset : parseGeneration(offset) == generation)
                 ? String.valueOf(offset.get(CURSOR_KEY))
                 : "";
     }
 
-    /** Another slice must wait until the first has stored the generation, or a task of another count would miss its records. */
+    /** Another slice's snapshot must wait until the first has stored the generation, or a task of another count would miss it. */
     boolean canWriteRecords() {
-        return partition.equals(firstPartition) || parseGeneration(reader.offset(firstPartition)) == generation;
+        return partition.equals(firstPartition)
+                || !readCursor().isEmpty()
+                || parseGeneration(reader.offset(firstPartition)) == generation;
     }
 
     private static Map<String, String> createPartition(int sliceIndex, int sliceCount) {
@@ -61,6 +90,20 @@ final class SliceOffsets {
     }
 
     private static long parseGeneration(@Nullable Map<String, Object> offset) {
-        return offset != null && offset.get(GENERATION_KEY) instanceof Number number ? number.longValue() : 0;
+        return parseNumber(offset, GENERATION_KEY);
+    }
+
+    private static long parseNumber(@Nullable Map<String, Object> offset, String key) {
+        return offset != null && offset.get(key) instanceof Number number ? number.longValue() : 0;
+    }
+
+    private static boolean isLegacy(@Nullable Map<String, Object> offset) {
+        return offset != null && parseGeneration(offset) == 0;
+    }
+
+    private static long computeLegacyChecksum(@Nullable Map<String, Object> offset) {
+        return offset != null && isLegacy(offset)
+                ? String.valueOf(offset.get(CURSOR_KEY)).hashCode()
+                : 0;
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +13,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -20,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -165,9 +169,93 @@ final class HotshardSourceTaskTest {
     void startsSnapshotAfterReturningToEarlierSliceCount() throws Exception {
         // Offsets of release 0.4.0, which has run with one slice and then with two.
         Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
-        for (String slice : List.of("0/1", "0/2", "1/2")) {
+        storeLegacyOffsets(offsetsByPartition, "0/1", "0/2", "1/2");
+
+        assertFirstCursors(
+                offsetsByPartition,
+                "0/2 [resumed]",
+                "1/2 [resumed]",
+                "0/1 [snapshot]",
+                "0/1 [resumed]",
+                "1/2 []",
+                "0/2 [snapshot]",
+                "1/2 [snapshot]",
+                "1/2 [resumed]",
+                "0/2 [resumed]");
+    }
+
+    @Test
+    void resumesAfterARollbackAndAnotherUpgradeOfThePlugin() throws Exception {
+        Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+        assertFirstCursors(offsetsByPartition, "0/1 [snapshot]", "0/3 [snapshot]", "1/3 [snapshot]", "2/3 [snapshot]");
+
+        storeLegacyOffsets(offsetsByPartition, "0/3", "1/3", "2/3");
+
+        assertFirstCursors(offsetsByPartition, "1/3 [resumed]", "0/3 [resumed]", "2/3 [resumed]", "0/1 [snapshot]");
+    }
+
+    @Test
+    void resumesASliceAfterAnUpgradeWithoutTheFirstSlice() throws Exception {
+        Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+        storeLegacyOffsets(offsetsByPartition, "0/2", "1/2");
+
+        assertFirstCursors(offsetsByPartition, "1/2 [resumed]", "1/2 [resumed]", "0/2 [resumed]");
+    }
+
+    @Test
+    void compressesOnlyARowThatTheProducerWouldRefuse() throws Exception {
+        String put =
+                "{\"type\":\"PUT\",\"table\":\"holds\",\"key\":{\"id\":1},\"row\":%s,\"timeMs\":5,\"commitId\":7}\n";
+        String seat = "{\"isSold\":false,\"isAccessible\":false},";
+        String fittingRow = "{\"seats\":[" + seat.repeat(27_000) + "{}]}";
+        String largeRow = "{\"seats\":[" + seat.repeat(30_000) + "{}]}";
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        addResponse(
+                node,
+                "/v1/admin/changes",
+                put.formatted(fittingRow) + put.formatted(largeRow) + "{\"type\":\"CURSOR\",\"cursor\":\"second\"}\n");
+        node.start();
+        try {
+            HotshardSourceTask task = startTask(getUrl(node), null);
+            List<SourceRecord> records = task.poll();
+            task.stop();
+            assertEquals(fittingRow, records.getFirst().value());
+            assertNull(records.getFirst().headers().lastWithName("hotshard.encoding"));
+            assertEquals(
+                    "gzip+base64",
+                    records.get(1).headers().lastWithName("hotshard.encoding").value());
+            byte[] compressed =
+                    Base64.getDecoder().decode((String) records.get(1).value());
+            assertEquals(
+                    largeRow,
+                    new String(
+                            new GZIPInputStream(new ByteArrayInputStream(compressed)).readAllBytes(),
+                            StandardCharsets.UTF_8));
+
+            Map<String, String> properties = new HashMap<>(createProperties(1));
+            properties.remove("value.converter");
+            task.start(properties);
+            assertNotNull(task.poll().getFirst().headers().lastWithName("hotshard.encoding"));
+            task.stop();
+
+            properties.put("producer.override.max.request.size", "33554432");
+            task.start(properties);
+            assertEquals(largeRow, task.poll().get(1).value());
+            task.stop();
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    private static void storeLegacyOffsets(Map<Object, Map<String, Object>> offsetsByPartition, String... slices) {
+        for (String slice : slices) {
             offsetsByPartition.put(Map.of("slice", slice), Map.of("cursor", "stored"));
         }
+    }
+
+    /** Each of expectedCursors starts with the slice whose task runs next. */
+    private void assertFirstCursors(Map<Object, Map<String, Object>> offsetsByPartition, String... expectedCursors)
+            throws Exception {
         HttpServer node =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
                     String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
@@ -182,21 +270,11 @@ final class HotshardSourceTaskTest {
         try {
             writeClusterFile(List.of("http://127.0.0.1:" + node.getAddress().getPort()), null);
             List<String> firstCursors = new ArrayList<>();
-            for (String slice : List.of("0/2", "1/2", "0/1", "0/1", "1/2", "0/2", "1/2", "1/2", "0/2")) {
+            for (String expected : expectedCursors) {
+                String slice = expected.substring(0, expected.indexOf(' '));
                 firstCursors.add(slice + " " + pollSliceOnce(slice, offsetsByPartition));
             }
-            assertEquals(
-                    List.of(
-                            "0/2 [resumed]",
-                            "1/2 [resumed]",
-                            "0/1 [snapshot]",
-                            "0/1 [resumed]",
-                            "1/2 []",
-                            "0/2 [snapshot]",
-                            "1/2 [snapshot]",
-                            "1/2 [resumed]",
-                            "0/2 [resumed]"),
-                    firstCursors);
+            assertEquals(List.of(expectedCursors), firstCursors);
         } finally {
             node.stop(0);
         }
@@ -307,6 +385,18 @@ final class HotshardSourceTaskTest {
     }
 
     @Test
+    void failsAtOnceIfAStartedStreamCannotDecodeAChange() throws Exception {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        addResponse(node, "/v1/admin/changes", "{\"type\":\"ERROR\",\"error\":\"INVALID_ARGUMENT\"}\n");
+        node.start();
+        try {
+            assertThrows(ConnectException.class, startTask(Collections.nCopies(3, getUrl(node)), null)::poll);
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
     void trustsOnlyTheAuthorityOfTheClusterFile() throws Exception {
         CertificateBuilder authorities =
                 new CertificateBuilder().subject("CN=authority").setIsCertificateAuthority(true);
@@ -410,6 +500,8 @@ final class HotshardSourceTaskTest {
                 "holds",
                 "hotshard.slice.count",
                 String.valueOf(sliceCount),
+                "value.converter",
+                "org.apache.kafka.connect.storage.StringConverter",
                 "topic.prefix",
                 "shop");
     }
