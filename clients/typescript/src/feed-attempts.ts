@@ -62,8 +62,8 @@ export class FeedAttempts {
   /** Returns the delay before the next stream, or throws the error that ends the feed. */
   recordFailure(nodeUrl: string, error: unknown, nowMs: number): number {
     if (error instanceof HotshardError && !isRetryable(error.code)) {
-      // A node that is cut off can lack a new token or table, so a whole round must fail.
-      if (error.code !== "UNAUTHENTICATED" && error.code !== "INVALID_ARGUMENT") {
+      // A node that is cut off can lack a new token or table, so a whole round must fail. One that sends pages has the tables.
+      if (error.code !== "UNAUTHENTICATED" && (error.code !== "INVALID_ARGUMENT" || this.#hasPage)) {
         throw error;
       }
       if (this.#refusal === undefined && this.#deadlineMs === Infinity) {

@@ -24,23 +24,24 @@ type Poller = (functionName: string, argumentsJson: string) => Promise<object>;
 class Watcher {
   #result: object | undefined;
   #failure: Error | undefined;
-  #wakeConsumer: (() => void) | undefined;
+  /** One for each pending call of takeResult, oldest first. */
+  readonly #wakeCallbacks: (() => void)[] = [];
 
   constructor(readonly onRetry: WatchOptions["onRetry"]) {}
 
   offerResult(result: object): void {
     this.#result = result;
-    this.#wakeConsumer?.();
+    this.#wakeConsumers();
   }
 
   fail(failure: unknown): void {
     this.#failure ??= failure as Error;
-    this.#wakeConsumer?.();
+    this.#wakeConsumers();
   }
 
   async takeResult(): Promise<object> {
     while (!this.#failure && !this.#result) {
-      await new Promise<void>((resolve) => (this.#wakeConsumer = resolve));
+      await new Promise<void>((resolve) => this.#wakeCallbacks.push(resolve));
     }
     if (this.#failure) {
       throw this.#failure;
@@ -48,6 +49,12 @@ class Watcher {
     const result = this.#result as object;
     this.#result = undefined;
     return result;
+  }
+
+  #wakeConsumers(): void {
+    this.#wakeCallbacks.splice(0).forEach((wake) => {
+      wake();
+    });
   }
 }
 

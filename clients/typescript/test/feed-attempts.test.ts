@@ -90,3 +90,9 @@ test("a change feed reports that no node has a free stream, and waits longer if 
   failStreams(attempts, createError("OVERLOADED"), 102, 598);
   assert.throws(() => failStreams(attempts, createError("OVERLOADED"), 700, 1), { code: "OVERLOADED" });
 });
+
+test("ends the feed if a stream with pages cannot decode a change", () => {
+  assert.throws(() => startFeed().recordFailure("listed", createError("INVALID_ARGUMENT"), 1000), {
+    code: "INVALID_ARGUMENT",
+  });
+});

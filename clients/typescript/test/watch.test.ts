@@ -36,6 +36,16 @@ test("gives a new watcher the result of the next poll, and shares that poll", as
   assert.equal(polls.length, 2);
 });
 
+test("settles concurrent calls of next in order", { timeout: 60_000 }, async () => {
+  const { startWatch, waitForPoll } = createTable();
+  const watcher = startWatch();
+  const results = Promise.all([watcher.next(), watcher.next()]);
+  (await waitForPoll(0)).resolve({ state: 1 });
+  (await waitForPoll(1)).resolve({ state: 2 });
+  assert.deepEqual(await results, [{ value: { state: 1 } }, { value: { state: 2 } }]);
+  await watcher.return?.();
+});
+
 test("skips unchanged results and retryable errors, and keeps only the newest for a slow consumer", async () => {
   const { startWatch, waitForPoll } = createTable();
   const retriedCodes: string[] = [];
