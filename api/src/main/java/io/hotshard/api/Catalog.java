@@ -220,6 +220,12 @@ public final class Catalog {
         return tablesByName.get(name);
     }
 
+    /** Also lists the tables that only the history declares, and can list several versions of one. */
+    public Stream<Schema.TableSchema> listTableSchemas() {
+        return Stream.concat(Stream.of(getSchema()), getHistory().stream())
+                .flatMap(version -> version.tables().stream());
+    }
+
     public @Nullable TransactionFunction<?, ?> findFunction(int functionId) {
         FunctionSignature signature = findSignature(functionId);
         return signature == null ? null : signature.function();

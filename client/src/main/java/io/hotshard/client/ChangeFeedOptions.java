@@ -1,14 +1,13 @@
 package io.hotshard.client;
 
 import io.hotshard.api.InvalidArgumentException;
-import io.hotshard.api.Table;
 import io.hotshard.client.core.Subscription;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.Slice;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,12 +59,12 @@ public record ChangeFeedOptions(
         return new ChangeFeedOptions(snapshot, cursor, slice, reset, true);
     }
 
-    Subscription createSubscription(Collection<? extends Table<?>> tables, int bufferBytes) {
-        if (tables.isEmpty()) {
+    Subscription createSubscription(int[] selectedTableIds, int bufferBytes) {
+        if (selectedTableIds.length == 0) {
             throw new InvalidArgumentException("tables is empty; name at least one table");
         }
         BitSet tableIds = new BitSet();
-        tables.forEach(table -> tableIds.set(table.getId()));
+        Arrays.stream(selectedTableIds).forEach(tableIds::set);
         return new Subscription(
                 tableIds, slice == null ? null : parseSlice(slice), cursor, snapshot, reset, exitWhenIdle, bufferBytes);
     }

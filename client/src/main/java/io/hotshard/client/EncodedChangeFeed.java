@@ -6,6 +6,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.ChangeConsumer.EncodedPage;
 import io.hotshard.client.core.Subscription;
+import io.hotshard.client.core.UnreadableShard;
 import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.protocol.MemoryLease;
@@ -19,8 +20,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +81,7 @@ public final class EncodedChangeFeed implements AutoCloseable {
     }
 
     /** Throws UNAVAILABLE if {@link ChangeConsumer#detectUnreachableShard}, or if isIdle and {@link ChangeConsumer#isStalled}. */
-    public void requireReadableShards(boolean isIdle, IntPredicate isServing) {
+    public void requireReadableShards(boolean isIdle, Predicate<UnreadableShard> isServing) {
         runAfterWait(() -> true, Duration.ZERO, () -> {
             if (consumer.detectUnreachableShard(isServing) || (isIdle && consumer.isStalled())) {
                 throw new HotshardException(

@@ -336,12 +336,19 @@ public final class HotshardClient implements AutoCloseable {
             ChangeFeedOptions feedOptions,
             int bufferBytes,
             @Nullable MemoryLease pageLease) {
+        return openEncodedChangeFeed(
+                tables.stream().mapToInt(Table::getId).toArray(), feedOptions, bufferBytes, pageLease);
+    }
+
+    /** Does the same for tables without a declaration. */
+    public EncodedChangeFeed openEncodedChangeFeed(
+            int[] tableIds, ChangeFeedOptions feedOptions, int bufferBytes, @Nullable MemoryLease pageLease) {
         requireBlockingAllowed();
 
         EncodedChangeFeed feed = new EncodedChangeFeed(
                 cluster,
                 Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses)),
-                feedOptions.createSubscription(tables, bufferBytes),
+                feedOptions.createSubscription(tableIds, bufferBytes),
                 pageLease,
                 eventLoop,
                 tokenListVersion,

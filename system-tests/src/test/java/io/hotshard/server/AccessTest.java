@@ -16,6 +16,8 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.legacy.LegacyResults;
+import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ChangeFeed;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.ClusterFile;
@@ -291,6 +293,39 @@ final class AccessTest {
             byte[] allowedFrame = new FrameFilter(token, () -> catalog, _ -> {}).filterFrame(read.encodeFrame(0));
 
             assertEquals(omitted.isLendable(), allowedFrame == null, omitted.getName());
+        }
+    }
+
+    @Test
+    void checksATableThatARollbackHasRemovedByItsEarlierDeclaration() {
+        Schema.TableSchema removed = new Schema.TableSchema(99, "coupons", "fan", false, List.of("long id"), List.of());
+        Catalog catalog = new Catalog(new TicketingApplication())
+                .withHistory(List.of(new Schema(List.of(removed), List.of())), LegacyResults.NONE);
+        Token token = new Token("wallets", Scope.EXPORT, List.of(), List.of("wallets"), List.of());
+        BitSet allTableIds = new BitSet();
+        allTableIds.set(Tables.WALLETS.getId());
+        allTableIds.set(removed.id());
+        for (boolean isOmitted : List.of(true, false)) {
+            ChangeMessage read = new ChangeMessage.Read(
+                    1,
+                    isOmitted ? allTableIds.get(0, removed.id()) : allTableIds,
+                    List.of(RangeCursor.createUnlocated(new ShardRange(0, 1, 0), false)),
+                    1,
+                    0,
+                    0,
+                    new ChangeMessage.LoanOptions(allTableIds, List.of(), false),
+                    true);
+            List<ErrorCode> codes = new ArrayList<>();
+
+            new FrameFilter(
+                            token,
+                            () -> catalog,
+                            reply -> codes.add(((ChangeMessage.Failure) ChangeMessage.decodeFrame(reply))
+                                    .error()
+                                    .code()))
+                    .filterFrame(read.encodeFrame(0));
+
+            assertEquals(isOmitted ? List.of() : List.of(ErrorCode.PERMISSION_DENIED), codes);
         }
     }
 

@@ -7,6 +7,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.FeedCursor;
 import io.hotshard.client.core.Subscription;
+import io.hotshard.client.core.UnreadableShard;
 import io.hotshard.engine.key.RowKey;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.FrameType;
@@ -181,6 +182,12 @@ final class SimulatedConsumer {
 
     boolean detectUnreachableShard(boolean isServing) {
         return Objects.requireNonNull(consumer).detectUnreachableShard(_ -> isServing);
+    }
+
+    List<UnreadableShard> listUnreadableShards() {
+        List<UnreadableShard> shards = new ArrayList<>();
+        Objects.requireNonNull(consumer).detectUnreachableShard(shards::add);
+        return shards;
     }
 
     String describeWait() {

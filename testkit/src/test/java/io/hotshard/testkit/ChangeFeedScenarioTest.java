@@ -16,6 +16,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Table;
 import io.hotshard.api.legacy.LegacyResults;
 import io.hotshard.api.schema.SchemaLineage;
+import io.hotshard.client.core.UnreadableShard;
 import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.move.MoveMessage;
@@ -26,6 +27,8 @@ import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SourceCost;
+import io.hotshard.replication.Members;
+import io.hotshard.replication.MembershipStatus;
 import io.hotshard.storage.log.RetainedLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -167,6 +170,43 @@ final class ChangeFeedScenarioTest {
     }
 
     @Test
+    void followsAMoveWhoseActivationBatchFollowsAMembershipEntry() {
+        SimulatedConsumer consumer = startConsumer();
+        ScriptedNetwork.HeldFrames activations = scenario.network.holdMessages(MoveMessage.Activate.class);
+        ShardRange range = locatePresent(false).range().withShardId(THIRD);
+        scenario.getLeader(HOME).deliverInput(replica -> replica.startMove(range));
+        scenario.waitUntil(() ->
+                !scenario.network.findSentFrames(MoveMessage.Activate.class).isEmpty());
+        scenario.cluster.runFor(100);
+        ScriptedNetwork.PeerFrame activation =
+                scenario.network.findSentFrames(MoveMessage.Activate.class).getFirst();
+        ReplicaHost destination = scenario.getLeader(THIRD);
+        MembershipStatus membership = destination.findStatus().replica().membership();
+
+        // A full pipeline keeps the activation batch open.
+        ScriptedNetwork.HeldFrames appends = scenario.isolateLeader(THIRD);
+        int callCount = 6;
+        for (int count = 0; count < callCount; count++) {
+            scenario.sendCall(INCREMENT, THIRD, scenario.getCounterId(THIRD, count));
+            scenario.cluster.runFor(10);
+        }
+        destination.deliverInput(replica -> {
+            replica.receivePeerFrame(activation.senderNodeId(), activation.bytes());
+            assertTrue(replica.changeMembership(
+                    membership.committedVersion() + 1, Members.createWithoutArbiters(membership.dataNodeIds())));
+        });
+        scenario.cluster.runFor(10);
+        appends.releaseFrames();
+        scenario.createCall(INCREMENT, HOME, counter).sendTo(destination).awaitResult();
+        activations.dropFrames();
+
+        // Each page then has one entry, as it does at the end of a retained file.
+        consumer.restartProcess(false, true, 1);
+        scenario.waitUntil(() -> consumer.storePage() && consumer.hasEnded());
+        assertEquals(callCount + 1, countChanges(consumer));
+    }
+
+    @Test
     void followsAMoveAfterHundredsOfLaterArrivals() {
         SimulatedConsumer consumer = startConsumer();
         ShardRange range = locatePresent(false).range();
@@ -279,6 +319,26 @@ final class ChangeFeedScenarioTest {
         scenario.cluster.runFor(61_000);
         HotshardException error = assertThrows(HotshardException.class, () -> countChangesUntilIdle(lateConsumer));
         assertEquals(ErrorCode.CURSOR_EXPIRED, error.getErrorCode());
+    }
+
+    @Test
+    void namesTheStoppedReplicaThatAloneHasTheNextChanges() throws IOException {
+        SimulatedConsumer consumer = startConsumer();
+        overwriteRow(300);
+        ReplicaHost stopped = scenario.getHosts(HOME).getLast();
+        stopped.closeReplica();
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            if (!host.equals(stopped)) {
+                RetainedLog.deleteFiles(host.getFiles());
+            }
+        }
+
+        consumer.restartProcess(false, false, KIB * KIB);
+        scenario.cluster.runFor(15_000);
+
+        assertEquals(
+                List.of(new UnreadableShard(HOME, List.of(stopped.getNode().getNodeId()), false)),
+                consumer.listUnreadableShards());
     }
 
     @Test

@@ -204,6 +204,45 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
     }
 
     @Test
+    void deliversACommitDuringWhichTheOwnerFailsAgainAndAgain() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = withholdOversizedCommit();
+        readPages(consumer, false);
+        returns.releaseFrames();
+        scenario.waitUntil(() -> consumer.storePage() && consumer.hasPartialPage());
+
+        for (int outageCount = 0;
+                outageCount < 30 && listCommits(consumer, counter).isEmpty();
+                outageCount++) {
+            scenario.getHosts(OWNER).forEach(ReplicaHost::closeReplica);
+            for (int round = 0; round < 5; round++) {
+                readPages(consumer, false);
+            }
+            restartOwnerReplicas();
+            for (int timeMs = 0; timeMs < 100; timeMs += 10) {
+                scenario.cluster.runFor(10);
+                consumer.storePage();
+            }
+        }
+
+        assertEquals(List.of("PUT 1, ".repeat(40) + "PUT 0"), listCommits(consumer, counter));
+    }
+
+    @Test
+    void reportsWithheldChangesTogetherWithAnUnreadableBorrower() {
+        SimulatedConsumer consumer = startConsumer();
+        incrementWithoutReturn();
+        scenario.getHosts(HOME).forEach(ReplicaHost::closeReplica);
+        scenario.cluster.runFor(10_000);
+        assertFalse(consumer.listUnreadableShards().getFirst().hasWithheldChanges());
+
+        sendIncrement(OWNER, receipt).awaitResult();
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(consumer.listUnreadableShards().getFirst().hasWithheldChanges());
+    }
+
+    @Test
     void continuesWithFewerTablesWhileChangesAreWithheld() {
         SimulatedConsumer consumer = startConsumer();
         HeldFrames returns = incrementWithoutReturn();

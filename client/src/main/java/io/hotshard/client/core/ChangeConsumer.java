@@ -29,7 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +108,9 @@ public final class ChangeConsumer {
     private boolean hasTakenParts;
 
     private boolean discardsParts;
+
+    /** How long a shard may fail within an oversized commit. It doubles with each restart, until such a commit has ended. */
+    private long commitStallTimeoutNs = MIN_STALL_NS;
 
     private long nextLargeRequestNs = Long.MIN_VALUE;
     private @Nullable HotshardException failure;
@@ -202,6 +205,7 @@ public final class ChangeConsumer {
         }
         routeCursors(Objects.requireNonNull(pool.getDirectory()));
         startCursor = isPartial ? Objects.requireNonNull(startCursor) : formatCursor();
+        commitStallTimeoutNs = hasOversizedPage && !isPartial ? MIN_STALL_NS : commitStallTimeoutNs;
         hasOversizedPage = isPartial;
         EncodedPage page = new EncodedPage(chunks, startCursor, hasEnded(), isPartial, discardsParts);
         hasTakenParts = isPartial && (hasTakenParts || !chunks.isEmpty());
@@ -216,15 +220,21 @@ public final class ChangeConsumer {
      * Returns whether a shard has served other nodes, but not this consumer, for so long that another node should be tried.
      * That node repeats this consumer's first replays, so the timeout grows with their duration. Call it periodically.
      *
-     * @param isServing gets only the IDs of shards that have failed for longer than an election, and must not block
+     * @param isServing must not block
      */
-    public boolean detectUnreachableShard(IntPredicate isServing) {
+    public boolean detectUnreachableShard(Predicate<UnreadableShard> isServing) {
         long nowNs = clock.getMonotonicNs();
         long timeoutNs =
                 Math.max(UNREACHABLE_SHARD_TIMEOUT_NS, REPLAY_DURATIONS_PER_TIMEOUT * (lastReplayNs - creationTimeNs));
+        long stallStartNs = nowNs - MIN_STALL_NS;
+        boolean hasWithheldChanges = shardsById.values().stream()
+                .anyMatch(shard ->
+                        shard.getFailureStartNs() > stallStartNs && shard.hasWithheldChangesSince(stallStartNs));
         boolean hasTimedOut = false;
         for (ShardFeed shard : shardsById.values()) {
-            boolean isUnreachable = shard.getFailureStartNs() <= nowNs - MIN_STALL_NS && isServing.test(shard.shardId);
+            boolean isUnreachable = shard.getFailureStartNs() <= stallStartNs
+                    && isServing.test(
+                            new UnreadableShard(shard.shardId, shard.listSourceNodeIds(), hasWithheldChanges));
             hasTimedOut |= shard.updateUnreachableStartNs(isUnreachable, nowNs) <= nowNs - timeoutNs
                     && shard.hasRepeatedFailures();
         }
@@ -255,7 +265,7 @@ public final class ChangeConsumer {
     public String describeWait() {
         return shardsById.values().stream()
                 .filter(shard -> pool.getDirectory() != null)
-                .min(Comparator.comparingLong(ShardFeed::getFailureStartNs))
+                .min(Comparator.comparingLong(ShardFeed::getFailureStartNs).thenComparing(ShardFeed::hasReachedPresent))
                 .map(ShardFeed::describeFailure)
                 .orElseGet(() -> "no node has answered" + pool.describeFailures(pool.getNodes()));
     }
@@ -282,9 +292,10 @@ public final class ChangeConsumer {
         if (!hasOversizedPage
                 || shardsById.values().stream()
                         .noneMatch(shard -> shard.assembler.hasOversizedCommit()
-                                && shard.getFailureStartNs() <= nowNs - MIN_STALL_NS)) {
+                                && shard.getFailureStartNs() <= nowNs - commitStallTimeoutNs)) {
             return;
         }
+        commitStallTimeoutNs *= 2;
         shardsById.keySet().forEach(shardId -> largePages.endRequest(shardId, nowNs));
         shardsById.clear();
         shardsWithLargeRequest.clear();

@@ -18,6 +18,9 @@ final class LargePageAdmission {
     /** Charged while the size is unknown. It is about that of the largest log entry. */
     private static final long REQUEST_BYTES = 72L * 1024 * 1024;
 
+    /** After a longer time without an attempt, other consumers can have released the memory meanwhile. */
+    private static final long MAX_ATTEMPT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
     private final Set<Integer> refusedShardIds = new HashSet<>();
     private @Nullable MemoryLease lease;
     private int admittedShardId = Frames.NO_SHARD;
@@ -25,6 +28,7 @@ final class LargePageAdmission {
     private boolean isPageTaken;
     private long nextAttemptNs = Long.MIN_VALUE;
     private long waitStartNs = Long.MAX_VALUE;
+    private long lastAttemptNs = Long.MIN_VALUE;
 
     /** Without a lease, all pages are accepted. */
     void setLease(@Nullable MemoryLease newLease) {
@@ -50,7 +54,9 @@ final class LargePageAdmission {
         }
         boolean isAdmitted = lease.tryAcquireBytes(REQUEST_BYTES);
         admittedShardId = isAdmitted ? shardId : Frames.NO_SHARD;
-        waitStartNs = isAdmitted ? Long.MAX_VALUE : Math.min(waitStartNs, nowNs);
+        boolean continuesWait = lastAttemptNs >= nowNs - MAX_ATTEMPT_INTERVAL_NS;
+        waitStartNs = isAdmitted ? Long.MAX_VALUE : continuesWait ? Math.min(waitStartNs, nowNs) : nowNs;
+        lastAttemptNs = nowNs;
         return isAdmitted;
     }
 

@@ -147,6 +147,18 @@ final class ShardFeed {
         return tableIds;
     }
 
+    /** Returns whether changes are withheld, and a loan has been open since timeNs or a replay has yet to tell. */
+    boolean hasWithheldChangesSince(long timeNs) {
+        return !listWithheldTableIds().isEmpty() && (!replayCursors.isEmpty() || assembler.getOldestLoanNs() <= timeNs);
+    }
+
+    /** Returns the replicas that have not reported an expiry of the cursors. */
+    List<Integer> listSourceNodeIds() {
+        return getReplicaNodeIds().stream()
+                .filter(nodeId -> expiryProofsByRange.values().stream().noneMatch(proof -> proof.hasExpired(nodeId)))
+                .toList();
+    }
+
     /** Returns the first of the candidates for each hash, unless it has reached that hash's cursor. */
     private List<RangeCursor> selectReplayStarts(List<RangeCursor> earlier, List<RangeCursor> later) {
         List<RangeCursor> remainingEnds = cursors;
@@ -436,6 +448,7 @@ final class ShardFeed {
     private void recordAnswer() {
         requestNode = null;
         hasAnswered = true;
+        lastFailure = "its last request has succeeded";
         timeoutCount = 0;
         failureCount = 0;
         unreachableStartNs = Long.MAX_VALUE;

@@ -16,4 +16,8 @@ public final class ExpiryProof {
         expiredNodeIds.add(nodeId);
         return expiredNodeIds.containsAll(replicaNodeIds);
     }
+
+    public boolean hasExpired(int nodeId) {
+        return expiredNodeIds.contains(nodeId);
+    }
 }

@@ -3,8 +3,8 @@ package io.hotshard.server.access;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
-import io.hotshard.api.Table;
 import io.hotshard.api.schema.FunctionSignature;
+import io.hotshard.api.schema.Schema.TableSchema;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
@@ -100,11 +100,11 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
             return null;
         }
         int[] tableIds = token.allowsExports() ? listTableIds(frame, catalog).toArray() : new int[0];
-        List<Table<?>> knownTables = IntStream.of(tableIds)
-                .<Table<?>>mapToObj(catalog::findTable)
+        List<TableSchema> knownTables = IntStream.of(tableIds)
+                .mapToObj(tableId -> findTable(tableId, catalog))
                 .filter(Objects::nonNull)
                 .toList();
-        if (!token.allowsExports() || !knownTables.stream().allMatch(table -> token.allowsTable(table.getName()))) {
+        if (!token.allowsExports() || !knownTables.stream().allMatch(table -> token.allowsTable(table.name()))) {
             String message =
                     String.valueOf(token.createDenial("reading these rows").getMessage());
             return new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, message);
@@ -128,12 +128,20 @@ public record FrameFilter(Token token, Supplier<Catalog> catalogSupplier, Consum
         // A loan update names the partitions of the lent rows.
         IntStream loanTableIds = read.loans() == null ? IntStream.empty() : read.loans().tableIds().stream();
         return IntStream.concat(
-                        read.tableIds().stream(), loanTableIds.filter(id -> canHaveLoans(catalog.findTable(id))))
+                        read.tableIds().stream(), loanTableIds.filter(id -> canHaveLoans(findTable(id, catalog))))
                 .distinct();
     }
 
+    /** A cursor can have a table that a rollback has removed. */
+    private static @Nullable TableSchema findTable(int tableId, Catalog catalog) {
+        return catalog.listTableSchemas()
+                .filter(table -> table.id() == tableId)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** No deploy changes whether a table is lendable. */
-    private static boolean canHaveLoans(@Nullable Table<?> table) {
-        return table == null || table.isLendable();
+    private static boolean canHaveLoans(@Nullable TableSchema table) {
+        return table == null || table.lendable();
     }
 }

@@ -21,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -101,9 +100,8 @@ public final class AdminClient {
         return surveyor.getVerdict(node);
     }
 
-    /** Returns the data shards that serve according to a recent survey that nodeId has made. */
-    public Set<Integer> fetchServingShardIds(int nodeId) throws IOException {
-        return surveyor.fetchServingShardIds(nodeId);
+    public Reachability fetchReachability(int nodeId) throws IOException {
+        return surveyor.fetchReachability(nodeId);
     }
 
     public NodeStatus getNodeStatus(int nodeId) throws IOException {

@@ -207,16 +207,22 @@ final class Surveyor {
                 http.sendGet(convertNode(node), AdminPaths.VERDICT).requireOk().body(), Verdict.class);
     }
 
-    Set<Integer> fetchServingShardIds(int nodeId) throws IOException {
+    Reachability fetchReachability(int nodeId) throws IOException {
+        JsonNode snapshot = MAPPER.readTree(fetchBody(nodeId, AdminPaths.CONSOLE_SNAPSHOT));
         Set<Integer> shardIds = new HashSet<>();
-        for (JsonNode shard :
-                MAPPER.readTree(fetchBody(nodeId, AdminPaths.CONSOLE_SNAPSHOT)).path("shards")) {
+        for (JsonNode shard : snapshot.path("shards")) {
             if (shard.hasNonNull("leaderNodeId")
                     && !shard.path("health").asText().equals(Health.UNAVAILABLE.name())) {
                 shardIds.add(shard.path("shardId").asInt());
             }
         }
-        return shardIds;
+        Set<Integer> nodeIds = new HashSet<>();
+        for (JsonNode node : snapshot.path("nodes")) {
+            if (!node.path("health").asText().equals(Health.UNAVAILABLE.name())) {
+                nodeIds.add(node.path("nodeId").asInt());
+            }
+        }
+        return new Reachability(shardIds, nodeIds);
     }
 
     ClusterFile.Node getNode(int nodeId) {

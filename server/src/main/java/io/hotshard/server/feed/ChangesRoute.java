@@ -90,7 +90,7 @@ public final class ChangesRoute {
                 throw request.token().createDenial("table '" + table + "'");
             }
         }
-        selection.tables().forEach(this::requireTable);
+        selection.tables().forEach(table -> requireTable(table, selection.cursor() != null));
         HeapLease pageLease = heap.openLease(HeapPool.HTTP_REQUESTS);
         JsonChangeFeed feed = openFeed(selection, pageLease);
         return ApiResponse.createJsonStream(stream -> {
@@ -113,10 +113,10 @@ public final class ChangesRoute {
     }
 
     /** A consumer gives up on an unknown table, so this node must not have missed the deploy that adds it. */
-    private void requireTable(String name) {
+    private void requireTable(String name, boolean hasCursor) {
         FrontEndSchemas versions = schemas.get();
         try {
-            JsonChangeFeed.requireTable(versions.current(), name);
+            JsonChangeFeed.requireTableId(versions.current(), name, hasCursor);
         } catch (InvalidArgumentException refusal) {
             versions.confirmRefusal(catalog -> catalog.findTable(name) != null, refusal)
                     .thenApply(_ -> true)

@@ -1,25 +1,27 @@
 package io.hotshard.server.feed;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ChangeType;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Table;
-import io.hotshard.api.schema.Schema;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.EncodedChangeFeed;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.FeedCursor;
+import io.hotshard.client.core.UnreadableShard;
 import io.hotshard.protocol.MemoryLease;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.json.ChangeJsonWriter;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A change feed as JSON Lines, for the changes command and the HTTP route. It follows the deploys of the application. */
@@ -37,8 +39,11 @@ public final class JsonChangeFeed implements AutoCloseable {
     }
 
     private final DeclarationSource source;
-    private final List<Table<?>> tables = new ArrayList<>();
-    private final List<Schema> initialHistory;
+    private final Catalog initialCatalog;
+
+    /** The selected tables that no version has declared since this feed's start. */
+    private final Map<Integer, String> removedTableNamesById = new HashMap<>();
+
     private final EncodedChangeFeed feed;
     private long version;
 
@@ -52,11 +57,15 @@ public final class JsonChangeFeed implements AutoCloseable {
             @Nullable MemoryLease pageLease)
             throws IOException {
         Declarations declarations = source.fetchDeclarations(0);
-        tableNames.forEach(name -> tables.add(requireTable(declarations.catalog(), name)));
         this.source = source;
-        this.initialHistory = declarations.catalog().getHistory();
+        this.initialCatalog = declarations.catalog();
+        int[] tableIds = new int[tableNames.size()];
+        for (int index = 0; index < tableIds.length; index++) {
+            tableIds[index] = requireTableId(initialCatalog, tableNames.get(index), options.cursor() != null);
+            removedTableNamesById.put(tableIds[index], tableNames.get(index));
+        }
         this.version = declarations.version();
-        this.feed = client.openEncodedChangeFeed(tables, options, bufferBytes, pageLease);
+        this.feed = client.openEncodedChangeFeed(tableIds, options, bufferBytes, pageLease);
     }
 
     /**
@@ -65,9 +74,9 @@ public final class JsonChangeFeed implements AutoCloseable {
      * @param isServing tells whether other nodes can read a shard. Unless it is null, this throws UNAVAILABLE if the reader
      *     should try another node.
      */
-    public void writePages(ChangeJsonWriter output, @Nullable IntPredicate isServing)
+    public void writePages(ChangeJsonWriter output, @Nullable Predicate<UnreadableShard> isServing)
             throws IOException, InterruptedException {
-        tables.forEach(table -> output.setTable(table, initialHistory));
+        setTables(initialCatalog, output);
         long nextCheckNs = System.nanoTime();
         ChangeConsumer.EncodedPage page;
         do {
@@ -83,6 +92,7 @@ public final class JsonChangeFeed implements AutoCloseable {
                     if (change.getCatalogVersion() > version) {
                         switchVersion(change.getCatalogVersion(), output);
                     }
+                    requireDeclaration(change);
                     output.writeChange(change);
                 }
             }
@@ -117,8 +127,25 @@ public final class JsonChangeFeed implements AutoCloseable {
     private void switchVersion(long minVersion, ChangeJsonWriter output) throws IOException, InterruptedException {
         Declarations declarations = waitForDeclarations(minVersion);
         version = declarations.version();
-        Catalog catalog = declarations.catalog();
-        catalog.getTables().forEach(table -> output.setTable(table, catalog.getHistory()));
+        setTables(declarations.catalog(), output);
+    }
+
+    private void setTables(Catalog catalog, ChangeJsonWriter output) {
+        for (Table<?> table : catalog.getTables()) {
+            output.setTable(table, catalog.getHistory());
+            removedTableNamesById.remove(table.getId());
+        }
+    }
+
+    /** The history does not say how a table's keys are formatted. */
+    private void requireDeclaration(ChangeReader change) {
+        if (!removedTableNamesById.isEmpty()
+                && change.getType() != ChangeType.RESET
+                && removedTableNamesById.containsKey(change.getTableId())) {
+            throw new InvalidArgumentException("a rollback has removed table '"
+                    + removedTableNamesById.get(change.getTableId())
+                    + "', whose changes follow the last cursor; deploy the table again, or omit it to skip them");
+        }
     }
 
     private Declarations waitForDeclarations(long minVersion) throws InterruptedException {
@@ -144,11 +171,13 @@ public final class JsonChangeFeed implements AutoCloseable {
         }
     }
 
-    static Table<?> requireTable(Catalog catalog, String name) {
-        Table<?> table = catalog.findTable(name);
-        if (table == null) {
-            throw new InvalidArgumentException("table '" + name + "' is not one of " + catalog.getTables());
-        }
-        return table;
+    /** A cursor keeps a table that a rollback has removed, since it could not get that table back after the next deploy. */
+    static int requireTableId(Catalog catalog, String name, boolean hasCursor) {
+        return catalog.listTableSchemas()
+                .filter(table -> table.name().equals(name) && (hasCursor || catalog.findTable(name) != null))
+                .findFirst()
+                .orElseThrow(
+                        () -> new InvalidArgumentException("table '" + name + "' is not one of " + catalog.getTables()))
+                .id();
     }
 }

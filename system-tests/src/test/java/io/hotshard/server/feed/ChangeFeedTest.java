@@ -2,6 +2,7 @@ package io.hotshard.server.feed;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,6 +20,7 @@ import io.hotshard.client.ChangeFeed;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.ChangePage;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.UnreadableShard;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminPaths;
@@ -146,13 +148,47 @@ final class ChangeFeedTest {
         startCluster(3, Transport.PLAINTEXT, Map.of(), null);
         ServingShardMonitor monitor = new ServingShardMonitor(0, cluster.admin);
         int absentShardId = cluster.admin.getClusterState().getShards().size();
+        List<Integer> nodeIds = List.of(0, 1, 2);
 
         cluster.stopNode(2);
-        cluster.waitForStatus(_ -> monitor.isServing(0) && !monitor.isServing(absentShardId));
+        cluster.waitForStatus(_ -> monitor.isServing(new UnreadableShard(0, nodeIds, true))
+                && !monitor.isServing(new UnreadableShard(absentShardId, nodeIds, false))
+                // Only the stopped replica has the next changes.
+                && !monitor.isServing(new UnreadableShard(0, List.of(2), false)));
+    }
 
-        // Node 0 cannot tell this from a partition.
-        cluster.stopNode(1);
-        cluster.waitForStatus(_ -> monitor.isServing(absentShardId));
+    @Test
+    void distinguishesStoppedNodesFromAPartition() throws IOException {
+        startCluster(4, Transport.PLAINTEXT, Map.of(), null);
+        List<Integer> nodeIds = cluster.admin.getClusterState().getShard(0).getDataNodeIds();
+        int ownNodeId = nodeIds.getFirst();
+        UnreadableShard shard =
+                new UnreadableShard(cluster.admin.getClusterState().getShards().size(), nodeIds, true);
+
+        cluster.stopNode(nodeIds.get(1));
+        cluster.stopNode(nodeIds.get(2));
+        assertTrue(new ServingShardMonitor(ownNodeId, cluster.admin, _ -> true)
+                .surveyPeers()
+                .test(shard));
+
+        cluster.stopNode(IntStream.range(0, 4)
+                .filter(nodeId -> !nodeIds.contains(nodeId))
+                .sum());
+        assertFalse(
+                new ServingShardMonitor(ownNodeId, cluster.admin).surveyPeers().test(shard));
+    }
+
+    @Test
+    void assumesThatACutOffMinorityServesOnlyWithoutWithheldChanges() throws IOException {
+        startCluster(5, Transport.PLAINTEXT, Map.of(), null);
+        List<Integer> nodeIds = cluster.admin.getClusterState().getShard(0).getDataNodeIds();
+        ServingShardMonitor monitor = new ServingShardMonitor(nodeIds.getFirst(), cluster.admin, _ -> true);
+
+        cluster.stopNode(nodeIds.get(1));
+        cluster.stopNode(nodeIds.get(2));
+
+        cluster.waitForStatus(_ -> !monitor.isServing(new UnreadableShard(0, nodeIds, true))
+                && monitor.isServing(new UnreadableShard(0, nodeIds, false)));
     }
 
     @Test
@@ -161,8 +197,9 @@ final class ChangeFeedTest {
         cluster.stopNode(1);
         cluster.stopNode(2);
 
-        cluster.waitForStatus(_ ->
-                assertDoesNotThrow(() -> cluster.admin.fetchServingShardIds(0)).isEmpty());
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> cluster.admin.fetchReachability(0))
+                .servingShardIds()
+                .isEmpty());
     }
 
     @Test
@@ -317,6 +354,41 @@ final class ChangeFeedTest {
         assertTrue(body.endsWith("\"isLast\":true}"), body);
     }
 
+    @Test
+    void continuesACursorWithATableThatARollbackHasRemoved() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
+        Path jar = CounterJar.BASE
+                .replaceCode(
+                        "return List.of(COUNTERS);",
+                        "return List.of(COUNTERS, COPIES); }"
+                                + " static final Table<Counter> COPIES = Table.defineLendable(2, \"copies\", KIND, Counter.class); static {")
+                .insertCode("incrementEnd", "context.put(Counters.COPIES, old);")
+                .buildJar(directory);
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), jar.toString());
+        String fields = "'tables':['counters','copies'],'exitWhenIdle':true";
+        String earlyFields = appendLastCursor(fields, requestChanges(fields));
+        incrementCounter(1);
+        String lateFields = appendLastCursor(fields, requestChanges(fields));
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), "--rollback");
+        incrementCounter(2);
+
+        assertRefusal(400, "table 'copies' is not one of", fields);
+        assertRefusal(200, "a rollback has removed table 'copies'", earlyFields);
+        assertTrue(requestChanges(lateFields).body().anyMatch(line -> line.contains("{\"id\":2,\"count\":1")));
+        String nextFields = appendLastCursor(fields, requestChanges(lateFields));
+
+        CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), jar.toString());
+        incrementCounter(3);
+        for (String continuedFields : List.of(earlyFields, nextFields)) {
+            assertTrue(requestChanges(continuedFields).body().anyMatch(line -> line.contains("\"table\":\"copies\"")));
+        }
+    }
+
+    private static String appendLastCursor(String fields, HttpResponse<Stream<String>> response) throws IOException {
+        JsonNode lastLine = MAPPER.readTree(response.body().toList().getLast());
+        return fields + ",'cursor':'" + lastLine.required("cursor").asText() + "'";
+    }
+
     private String getClusterFilePath() {
         return cluster.getNodeDirectory(0)
                 .path()
@@ -326,7 +398,13 @@ final class ChangeFeedTest {
 
     private void startCluster(int nodeCount, Transport transport, Map<String, Long> settings, Path jar)
             throws IOException {
-        cluster = new TestCluster(Files.createTempDirectory(directory, "cluster"), nodeCount, transport, settings, jar);
+        cluster = new TestCluster(
+                Files.createTempDirectory(directory, "cluster"),
+                nodeCount,
+                Math.min(nodeCount, 3),
+                transport,
+                settings,
+                jar);
         client = cluster.startAllNodes().connectClient();
     }
 
