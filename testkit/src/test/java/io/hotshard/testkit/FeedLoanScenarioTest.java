@@ -19,6 +19,7 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.SimulatedConsumer.RowChange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -34,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class FeedLoanScenarioTest extends EarlyGrantScenario {
     private static final int BUFFER_BYTES = 1024;
     private static final int READ_DURATION_MS = 1_500;
+    private static final int MANY_PARTITION_COUNT = 65;
 
     private final CounterId receipt = scenario.getCounterId(OWNER, 1);
 
@@ -277,7 +279,6 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
     }
 
     @Test
-    @ExpectedToFail("Only the omitted table's loans show which changes are withheld, and they need access to it")
     void asksForNoLoanOfAnOmittedTableThatWithholdsAnotherTablesChanges() {
         SimulatedConsumer consumer = startConsumer();
         incrementWithoutReturn();
@@ -289,6 +290,48 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
         readPages(consumer, true);
 
         assertFalse(consumer.getCursor().loanTableIds().get(COUNTERS.getId()));
+        assertEquals(List.of("PUT 1"), listCommits(consumer, counter));
+    }
+
+    @Test
+    @ExpectedToFail("A cursor lists at most 64 partitions, and only the omitted table's loans show the others")
+    void asksForNoLoanOfAnOmittedTableThatWithholdsManyPartitions() {
+        network.holdMessages(LoanMessage.Return.class);
+        SimulatedConsumer consumer = omitTableThatWithholdsManyPartitions();
+
+        assertFalse(consumer.getCursor().loanTableIds().get(COUNTERS.getId()));
+    }
+
+    @Test
+    void deliversMoreWithheldPartitionsThanACursorLists() {
+        HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
+        SimulatedConsumer consumer = omitTableThatWithholdsManyPartitions();
+
+        returns.releaseFrames();
+        readPages(consumer, true);
+
+        assertEquals(MANY_PARTITION_COUNT, consumer.getChangesByHash().size());
+        consumer.getChangesByHash().values().forEach(changes -> assertEquals(1, changes.size()));
+    }
+
+    private SimulatedConsumer omitTableThatWithholdsManyPartitions() {
+        SimulatedConsumer consumer = startConsumer();
+        CounterId[] rows = LongStream.range(0, MANY_PARTITION_COUNT)
+                .mapToObj(distance -> new CounterId(Scenario.getNeighborId(counter.partitionId(), distance), 0))
+                .toArray(CounterId[]::new);
+        sendIncrement(HOME, Arrays.copyOfRange(rows, 1, rows.length)).awaitResult();
+        sendIncrement(THIRD, rows[0]).awaitResult();
+        for (CounterId row : rows) {
+            var command =
+                    new CounterApplication.Command(row.partitionId(), List.of(Cells.Operation.INCREMENT.onKey(1)), "");
+            new DirectCall(scenario.cluster, Cells.EDIT_CELLS, command, scenario.createRequestId(0))
+                    .sendTo(scenario.getLeader(OWNER))
+                    .awaitResult();
+        }
+        readPages(consumer, false);
+        consumer.omitTable(COUNTERS.getId());
+        readPages(consumer, true);
+        return consumer;
     }
 
     @Test

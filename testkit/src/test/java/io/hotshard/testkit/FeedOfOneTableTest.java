@@ -5,6 +5,7 @@ import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static io.hotshard.testkit.Scenario.TIMEOUT_MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +22,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change feed of COUNTERS, while a row of FLAGS in the same partition never returns. */
 final class FeedOfOneTableTest {
@@ -52,11 +55,13 @@ final class FeedOfOneTableTest {
     private final ScriptedNetwork network = new ScriptedNetwork(cluster);
     private final SimulatedConsumer consumer = new SimulatedConsumer(cluster, new SplittableRandom(1), null, false);
 
+    private HeldFrames flagReturns;
+
     @BeforeEach
     void lendFlag() {
         cluster.getNetwork().setFrameFilter(network);
         cluster.waitUntilHealthy(TIMEOUT_MS);
-        holdReturns(THIRD);
+        flagReturns = holdReturns(THIRD);
         submitIncrement(THIRD, true, 0);
         cluster.runFor(1_000);
         consumer.omitTable(FLAGS.getId());
@@ -92,6 +97,58 @@ final class FeedOfOneTableTest {
             }
             assertTrue(countChanges() > changeCount, "round=" + round);
         }
+    }
+
+    /** With a buffer of 8 bytes, the replay discards what the loans of COUNTERS withhold, and reads it again. */
+    @ParameterizedTest(name = "bufferBytes={0} restartIntervalMs={1}")
+    @CsvSource({"1048576, 100000", "256, 40", "256, 70", "8, 100000", "8, 40"})
+    void deliversEachChangeOnceAfterOmittingTheTableThatHasWithheldIt(int bufferBytes, int restartIntervalMs) {
+        flagReturns.releaseFrames();
+        SimulatedConsumer reference = new SimulatedConsumer(cluster, new SplittableRandom(2), null, false);
+        SimulatedConsumer omitting = new SimulatedConsumer(cluster, new SplittableRandom(3), null, false);
+        reference.omitTable(FLAGS.getId());
+        for (SimulatedConsumer started : List.of(reference, omitting)) {
+            started.restartProcess(false, false, 1 << 20);
+            cluster.getEvents().runUntil(started::storePage, TIMEOUT_MS, started::describeWait);
+        }
+        HeldFrames returns = null;
+        for (int round = 0; round < 4; round++) {
+            if (round == 1) {
+                holdReturns(THIRD);
+                submitIncrement(THIRD, true, 0);
+            }
+            for (int key = 1; key <= 8; key++) {
+                returns = key == 4 ? holdReturns(HOME) : returns;
+                submitIncrement(key == 4 ? HOME : OWNER, false, key);
+                cluster.runFor(100);
+            }
+            if (round < 3) {
+                returns.releaseFrames();
+            }
+            cluster.runFor(500);
+        }
+        omitting.storePage();
+
+        omitting.omitTable(FLAGS.getId());
+        int nextRestartMs = 0;
+        for (int timeMs = 0; timeMs < 10_000; timeMs += 10) {
+            if (timeMs >= nextRestartMs) {
+                // A replay makes progress only if it can outlast a loan of COUNTERS.
+                nextRestartMs = timeMs + restartIntervalMs + timeMs / 10;
+                omitting.restartProcess(false, false, bufferBytes);
+            }
+            if (timeMs == 5_000) {
+                assertFalse(omitting.getCursor().loanTableIds().get(FLAGS.getId()));
+                returns.releaseFrames();
+            }
+            cluster.runFor(10);
+            omitting.storePage();
+        }
+
+        reference.storePage();
+        long hash = PARTITION.hashPartition(findPartitionId(OWNER));
+        assertEquals(32, reference.getChangesByHash().get(hash).size());
+        assertEquals(reference.getChangesByHash(), omitting.getChangesByHash());
     }
 
     private int countChanges() {

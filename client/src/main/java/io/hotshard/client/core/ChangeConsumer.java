@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -281,9 +282,7 @@ public final class ChangeConsumer {
             failRange(cursor.getSlice(), ErrorCode.HISTORY_LOST, "the cursor is of clusterId=" + cursor.clusterId());
         } else {
             cursor.ranges().forEach(this::addCursor);
-            shardsById
-                    .values()
-                    .forEach(shard -> shard.addReplayStarts(cursor.replayStarts(), cursor.withheldTableIds()));
+            shardsById.values().forEach(shard -> shard.loadReplay(cursor));
         }
     }
 
@@ -326,8 +325,20 @@ public final class ChangeConsumer {
                         RangeCursor.sortByHash(cursors),
                         loanSelection.loanTableIds(),
                         withheldTableIds,
-                        RangeCursor.sortByHash(replayStarts))
+                        RangeCursor.sortByHash(replayStarts),
+                        listWithheldPartitions())
                 .formatText();
+    }
+
+    /** The partitions of an unfinished replay are always listed, since it can lack their loans. */
+    private WithheldPartitions listWithheldPartitions() {
+        Map<Long, Long> replayed = new TreeMap<>();
+        shardsById.values().forEach(shard -> replayed.putAll(shard.assembler.getUndeliveredCommitIds()));
+        Map<Long, Long> all = new TreeMap<>(replayed);
+        // The cursor of a single table can omit none.
+        boolean isComplete = loanSelection.loanTableIds().cardinality() > 1
+                && shardsById.values().stream().allMatch(shard -> shard.tryAddWithheldPartitions(all));
+        return new WithheldPartitions(isComplete ? all : replayed, isComplete);
     }
 
     private boolean hasEnded() {

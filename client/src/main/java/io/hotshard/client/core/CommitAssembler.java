@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,9 @@ final class CommitAssembler {
     /** How many partitions have withheld changes of each table. */
     private final Map<Integer, Integer> partitionCountsByTableId = new HashMap<>();
 
+    /** For partitions that are being replayed, the lowest commit ID that the replay must deliver once it is settled. */
+    private final Map<Long, Long> undeliveredCommitIdsByHash = new HashMap<>();
+
     private OpenLoans loans = new OpenLoans();
     private Map<Long, OversizedCommit> oversizedByHash = new HashMap<>();
     private long withheldBytes;
@@ -68,6 +72,32 @@ final class CommitAssembler {
         BitSet tableIds = new BitSet();
         partitionCountsByTableId.keySet().forEach(tableIds::set);
         return tableIds;
+    }
+
+    Map<Long, Long> getUndeliveredCommitIds() {
+        return undeliveredCommitIdsByHash;
+    }
+
+    /** See {@link WithheldPartitions}. */
+    void addUndeliveredCommits(long partitionHash, long firstCommitId) {
+        undeliveredCommitIdsByHash.put(partitionHash, firstCommitId);
+    }
+
+    void retainUndeliveredCommits(LongPredicate isReplaying) {
+        undeliveredCommitIdsByHash.keySet().removeIf(hash -> !isReplaying.test(hash));
+    }
+
+    /** Adds the withheld partitions that match isIncluded. Returns false if a cursor cannot list that many. */
+    boolean tryAddWithheldPartitions(Map<Long, Long> firstCommitIdsByHash, LongPredicate isIncluded) {
+        for (Map.Entry<Long, WithheldChanges> entry : withheldByHash.entrySet()) {
+            if (isIncluded.test(entry.getKey())) {
+                firstCommitIdsByHash.put(entry.getKey(), entry.getValue().firstCommitId);
+            }
+            if (firstCommitIdsByHash.size() > WithheldPartitions.MAX_PARTITION_COUNT) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns whether {@link #assemblePage} can return null. */
@@ -120,7 +150,7 @@ final class CommitAssembler {
      * Returns the changes to deliver for the page that follows cursors. Returns null if the page releases discarded changes. It
      * then counts as unread, and this object has forgotten all loans, so a replay must precede it.
      *
-     * @param isReplay whether the page's commits were delivered before
+     * @param isReplay whether the page's commits were delivered before, except those of {@link #addUndeliveredCommits}
      */
     byte @Nullable [] assemblePage(List<RangeCursor> cursors, ChangeMessage.Page page, boolean isReplay, long nowNs) {
         loans.startPage(cursors, nowNs);
@@ -139,6 +169,7 @@ final class CommitAssembler {
         output.addChanges(page.changes(), offset, page.changes().length);
         if (output.newOversizedByHash.isEmpty()) {
             oversizedByHash = output.remainingOversizedByHash;
+            undeliveredCommitIdsByHash.putAll(output.nextUndeliveredIdsByHash);
             return output.changes.toByteArray();
         }
         oversizedByHash.putAll(output.newOversizedByHash);
@@ -164,6 +195,7 @@ final class CommitAssembler {
     void removeRange(ShardRange range) {
         loans.removeRange(range);
         oversizedByHash.keySet().removeIf(range::containsHash);
+        undeliveredCommitIdsByHash.keySet().removeIf(range::containsHash);
         List.copyOf(withheldByHash.keySet()).stream()
                 .filter(range::containsHash)
                 .forEach(this::removeChanges);
@@ -207,6 +239,7 @@ final class CommitAssembler {
         final ChangeWriter changes = new ChangeWriter();
         final Map<Long, OversizedCommit> remainingOversizedByHash = new HashMap<>(oversizedByHash);
         final Map<Long, OversizedCommit> newOversizedByHash = new HashMap<>();
+        final Map<Long, Long> nextUndeliveredIdsByHash = new HashMap<>();
         private final boolean isReplay;
 
         PageOutput(boolean isReplay) {
@@ -214,7 +247,7 @@ final class CommitAssembler {
         }
 
         void addChanges(byte[] page, int offset, int endOffset) {
-            if (!loans.isEmpty() || !remainingOversizedByHash.isEmpty()) {
+            if (!loans.isEmpty() || !remainingOversizedByHash.isEmpty() || !undeliveredCommitIdsByHash.isEmpty()) {
                 for (ChangeReader change = new ChangeReader(page, offset, endOffset - offset);
                         change.readNextChange(); ) {
                     addChange(change);
@@ -237,9 +270,27 @@ final class CommitAssembler {
                     releaseChanges(hash, update.commit());
                 }
             }
+            remainingOversizedByHash
+                    .entrySet()
+                    .removeIf(entry -> update.containsHash(entry.getKey())
+                            && loans.isSettled(entry.getKey())
+                            && (!isReplay
+                                    || update.commit().commitId()
+                                            >= entry.getValue().header.commitId())
+                            && tryDeliverCommit(
+                                    entry.getKey(), entry.getValue().header.commitId()));
+        }
+
+        /** Returns false if the partition's commit was delivered before this page. */
+        private boolean tryDeliverCommit(long partitionHash, long commitId) {
             if (!isReplay) {
-                remainingOversizedByHash.keySet().removeIf(hash -> update.containsHash(hash) && loans.isSettled(hash));
+                return true;
             }
+            boolean isUndelivered = commitId >= undeliveredCommitIdsByHash.getOrDefault(partitionHash, Long.MAX_VALUE);
+            if (isUndelivered) {
+                nextUndeliveredIdsByHash.put(partitionHash, commitId + 1);
+            }
+            return isUndelivered;
         }
 
         private void addChange(ChangeReader change) {
@@ -255,14 +306,14 @@ final class CommitAssembler {
             } else if (isSnapshot ? withheldByHash.containsKey(hash) : !loans.isSettled(hash)) {
                 // Without withheld changes, a snapshot shows the rows as they were when the partition was last settled.
                 withholdChange(change);
-            } else if (!isReplay) {
+            } else if (tryDeliverCommit(hash, change.getCommitId())) {
                 changes.copyRow(change, change.getCommit());
             }
         }
 
         private void releaseChanges(long partitionHash, CommitHeader commit) {
             WithheldChanges withheld = removeChanges(partitionHash);
-            if (withheld == null || isReplay) {
+            if (withheld == null || !tryDeliverCommit(partitionHash, commit.commitId())) {
                 return;
             }
             if (withheld.rows == null) {

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * How far a consumer has read. Its text is URL-safe Base64 of
  *
  * <pre>
- * version:1 clusterId:16 tableIds ranges [loanTableIds withheldTableIds replayStarts] checksum:4
+ * version:1 clusterId:16 tableIds ranges [loanTableIds withheldTableIds replayStarts withheldPartitions] checksum:4
  * </pre>
  *
  * Without replay starts it has version 1, which release 0.4.0 reads.
@@ -35,7 +35,8 @@ public record FeedCursor(
         List<RangeCursor> ranges,
         BitSet loanTableIds,
         BitSet withheldTableIds,
-        List<RangeCursor> replayStarts) {
+        List<RangeCursor> replayStarts,
+        WithheldPartitions withheldPartitions) {
     static final UUID UNKNOWN_CLUSTER = new UUID(0, 0);
     private static final int VERSION = 1;
     private static final int REPLAY_VERSION = 2;
@@ -57,7 +58,8 @@ public record FeedCursor(
                     RangeCursor.decodeList(reader),
                     version == VERSION ? tableIds : BitSet.valueOf(reader.readSizedBytes()),
                     version == VERSION ? new BitSet() : BitSet.valueOf(reader.readSizedBytes()),
-                    version == VERSION ? List.of() : RangeCursor.decodeList(reader));
+                    version == VERSION ? List.of() : RangeCursor.decodeList(reader),
+                    version == VERSION ? WithheldPartitions.NONE : WithheldPartitions.decode(reader));
             if (computeChecksum(bytes, reader.getPosition()) != reader.readInt() || reader.hasRemaining()) {
                 throw new MalformedDataException("its checksum does not match");
             }
@@ -73,7 +75,8 @@ public record FeedCursor(
                 .map(cursor -> cursor.withSnapshotKey(
                         SnapshotKey.createPartitionStart(cursor.range().firstHash())))
                 .toList();
-        return new FeedCursor(clusterId, tableIds, restarted, loanTableIds, withheldTableIds, replayStarts);
+        return new FeedCursor(
+                clusterId, tableIds, restarted, loanTableIds, withheldTableIds, replayStarts, withheldPartitions);
     }
 
     public String formatText() {
@@ -87,14 +90,17 @@ public record FeedCursor(
             writer.writeSizedBytes(loanTableIds.toByteArray());
             writer.writeSizedBytes(withheldTableIds.toByteArray());
             RangeCursor.encodeList(replayStarts, writer);
+            withheldPartitions.encode(writer);
         }
         writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }
 
-    /** An omitted table's loans matter only to find the withheld changes of selectedTableIds, and need access to that table. */
+    /** An omitted table's loans need access to that table, and matter only to find the unlisted withheld changes of selectedTableIds. */
     BitSet selectLoanTableIds(BitSet selectedTableIds) {
-        return withheldTableIds.intersects(selectedTableIds) ? loanTableIds : selectedTableIds;
+        return withheldTableIds.intersects(selectedTableIds) && !withheldPartitions.isComplete()
+                ? loanTableIds
+                : selectedTableIds;
     }
 
     ShardRange getSlice() {

@@ -48,6 +48,9 @@ final class ShardFeed {
     /** The tables in which the replay can find withheld changes. */
     private final BitSet replayedTableIds = new BitSet();
 
+    /** Whether the replay can find withheld changes in partitions that the assembler does not list as undelivered. */
+    private boolean replaysUnlistedPartitions;
+
     private @Nullable DirectoryCheck directoryCheck;
     private boolean hasLoanUpdates;
 
@@ -126,11 +129,33 @@ final class ShardFeed {
     void addReplayStarts(List<RangeCursor> starts, BitSet withheldTableIds) {
         if (replayCursors.isEmpty()) {
             replayedTableIds.clear();
+            replaysUnlistedPartitions = false;
         }
         replayedTableIds.or(withheldTableIds);
         replayCursors = selectReplayStarts(replayCursors, starts);
         hasLoanUpdates |= !replayCursors.isEmpty();
         requestNode = null;
+    }
+
+    /** Starts the replay of a stored cursor, whose ranges have been added. */
+    void loadReplay(FeedCursor cursor) {
+        addReplayStarts(cursor.replayStarts(), cursor.withheldTableIds());
+        replaysUnlistedPartitions = !cursor.withheldPartitions().isComplete();
+        cursor.withheldPartitions().firstCommitIdsByHash().forEach((hash, commitId) -> {
+            if (isReplaying(hash)) {
+                assembler.addUndeliveredCommits(hash, commitId);
+            }
+        });
+    }
+
+    /** Adds the partitions that have withheld changes at the cursors. Returns false if they are unknown or too many. */
+    boolean tryAddWithheldPartitions(Map<Long, Long> firstCommitIdsByHash) {
+        return (replayCursors.isEmpty() || !replaysUnlistedPartitions)
+                && assembler.tryAddWithheldPartitions(firstCommitIdsByHash, hash -> !isReplaying(hash));
+    }
+
+    private boolean isReplaying(long partitionHash) {
+        return RangeCursor.findByHash(replayCursors, partitionHash) != null;
     }
 
     /** Returns the positions from which a replay restores this object's state. */
@@ -377,7 +402,9 @@ final class ShardFeed {
         byte[] changes = assembler.assemblePage(getRequestedCursors(), page, isReplay, nowNs);
         if (changes == null) {
             mergeCursors(rewoundCursors);
+            replayCursors = List.of();
             addReplayStarts(replayStarts, withheldTableIds);
+            replaysUnlistedPartitions = true;
             return new byte[0];
         }
         List<RangeCursor> ownCursors = page.ranges().stream()
@@ -386,6 +413,7 @@ final class ShardFeed {
         if (isReplay) {
             setCursors(cursors);
             replayCursors = selectReplayStarts(ownCursors, List.of());
+            assembler.retainUndeliveredCommits(this::isReplaying);
         } else {
             mergeCursors(ownCursors);
             page.ranges().stream()
