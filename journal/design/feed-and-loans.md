@@ -46,16 +46,16 @@ which also runs behind the HTTP route) keeps the open loans and the withheld cha
 
 **Cursors.** A cursor keeps its position L for each range. If a partition is unsettled at L, the cursor also has an earlier **replay position** H, from before the oldest
 unsettled period began. A consumer that starts from it reads from H to L, drops what was released by L, and so rebuilds its memory. The replay is exact: it sees a subset of the
-loans, which includes every loan of a period that lasts until L. The replica checks both positions against its history. The cursor stays small, whatever the number of loans.
+loans, which includes every loan of a period that lasts until L. The replica checks both positions against its history. The cursor's size is bounded, whatever the number of loans.
 It also keeps the tables whose loans count, and those with withheld changes, since a consumer may omit tables later. If none of the remaining tables has withheld changes, only their own loans count from then on:
-fewer loans withhold nothing more. Otherwise the replay needs the loans of the omitted tables. Those name partitions, so the token must allow each such table that is lendable. Over HTTP the node replays, and any token for the remaining tables suffices.
+fewer loans withhold nothing more. A cursor of several tables also lists up to 64 partitions with withheld changes, each with its first undelivered commit, and a replay delivers those commits once its own tables' loans allow it. With more partitions, the replay needs the loans of the omitted tables. Those name partitions, so the token must allow each such table that is lendable. Over HTTP the node replays, and any token for the remaining tables suffices.
 
 **Old loans.** A loan can outlast the retention of its grant. So the owner logs the records of old loans again, every 500 ms and at most 1,000 a second, unless its disk is full. While a partition has no withheld
 changes, its replay position advances to the oldest of its loans' latest records. With withheld changes it stays.
 
 **Retention.** Each replica samples its loan records and fences every 10 s, or every quarter of a shorter retention. While one outlasts a sample, it **pins** the retained files from six samples before on, by a suffix of their names, so the pin
 survives a restart. If its checkpoint has a loan, a restarted replica measures that period from its last compaction for four samples, and expires none of those files meanwhile. After the loan, it renames them as if they had just been compacted. The limits on bytes still apply. A replica does not know whether the lent partition has changed, which would cost a lookup for each write, so any overdue loan pins.
-A page ends with the retained file that it starts in, so a replay position is never in an older file than its loan's record. Stopping the expiry of all files was rejected: frequent outages would keep deleted values for ever.
+Unless it has yet to reach a move's activation batch, a page ends with the retained file that it starts in, so a replay position is never in an older file than its loan's record. Stopping the expiry of all files was rejected: frequent outages would keep deleted values for ever.
 
 **The present.** The leader answers a `Locate` once every partition that was lent at the request has been settled, and no fence is pending. The answer has L, and the position of the request as H.
 Every change that was acknowledged before the request has been released by L, which is what `--exit-when-idle` needs, and a new feed starts between two transactions.
@@ -70,7 +70,7 @@ which is doubled meanwhile, so that the rows are not discarded and read again.
 
 **Memory.** While a borrower is down, a busy partition's withheld changes have no bound. Above a limit the consumer discards them. When the partition settles, it replays
 from H and passes that commit on in parts, with no cursor until its end. So a node streams it in bounded memory. A page of the Java, TypeScript or Kafka client has the whole commit, but beyond some megabytes only each row's last change of each type. If the shard fails for 5 s within such a commit,
-the consumer restarts from its last cursor, so that the other shards continue. Lines that are already written cannot be withdrawn, so a JSON stream then ends with `UNAVAILABLE`.
+the consumer restarts from its last cursor, so that the other shards continue. That time doubles with each restart, until the commit is delivered. Lines that are already written cannot be withdrawn, so a JSON stream then ends with `UNAVAILABLE`.
 
 **Why a page needs memory for the changed rows.** Let local calls write R distinct rows of P while one of its rows is lent. Until the return, the owner cannot tell where the borrower's transaction lies among them. The return does not tell it either,
 since it has no timestamp. So no state between the grant and the return is known to be one that P had, and no cursor may fall there. A page is a list that its reader stores atomically with one cursor, so it has at least R changes,

@@ -6,6 +6,9 @@
 
 **Fix.** A cursor lists the tables with withheld changes. If the consumer reads none of those, it asks only for its own tables' loans. A table that is not lendable needs no access either.
 
-**Cost.** A few bytes in a cursor of format 2. If a remaining table has withheld changes and an omitted one is lendable, the Java client and `hotshard changes` are still refused; HTTP continues that cursor. Listing the withheld partitions would leave the cursor's size without a bound.
+That still refused a cursor in which a remaining table had withheld changes. So a cursor of several tables now lists up to 64 such partitions, with their first undelivered commits (`WithheldPartitions`). The replay delivers
+those commits under the remaining tables' loans alone. Moving each partition's cursor back instead was rejected, because no replica would then check the later position against its history.
 
-**Test.** `FeedLoanScenarioTest`, which has the remaining case as an expected failure, and `AccessTest`.
+**Cost.** 16 bytes for each listed partition in a cursor of format 2. With more partitions, the Java client and `hotshard changes` are still refused; HTTP continues that cursor. A longer list would leave the cursor's size without a bound.
+
+**Test.** `FeedOfOneTableTest`, `AccessTest`, and `FeedLoanScenarioTest`, which has the remaining case as an expected failure.

@@ -4,7 +4,11 @@
 
 **Cause.** The documented settings left Kafka's limits of 1 MiB in force, and the documented remedy lost tombstones.
 
-**Fix.** The settings raise the producer's limit and compress, and the manual gives the remedy that loses nothing. **The connector's code is unchanged, so an existing configuration still fails until it gets those settings.**
-A connector cannot set its own producer's options. Skipping the row would lose a change, and splitting it would break every consumer.
+**Fix.** The documented settings raise the producer's limit and compress, so the row arrives as JSON. Without them, the task sends a row that the producer would refuse as Base64 of its gzip, with the header `hotshard.encoding`, and logs a warning.
 
-**Test.** `reproductions/known/conformance/kafka-task-fails-forever-on-large-row`, whose harness now has the manual's settings.
+The plain JSON cannot arrive with Kafka's defaults. The worker builds the producer only from its own settings and the stored ones of the connector, and the producer checks the uncompressed size. Skipping the row would lose a change, and
+parts with one key would not survive compaction.
+
+**Cost.** A consumer must decode such a value. It is no JSON, so a consumer that does not fails instead of misreading it. A task cannot see a limit that only the worker's settings raise, so those users must repeat it in the connector's.
+
+**Test.** `HotshardSourceTaskTest.compressesOnlyARowThatTheProducerWouldRefuse`, and the original script with Kafka's defaults. `reproductions/known/conformance/kafka-task-fails-forever-on-large-row` has the manual's settings.

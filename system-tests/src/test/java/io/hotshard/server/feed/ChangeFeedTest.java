@@ -54,6 +54,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed through the Java client and over HTTP. */
 @Timeout(180)
@@ -179,16 +180,26 @@ final class ChangeFeedTest {
     }
 
     @Test
-    void assumesThatACutOffMinorityServesOnlyWithoutWithheldChanges() throws IOException {
+    void assumesThatACutOffMinorityServesWhileNoChangeIsWithheld() throws IOException {
+        assertTrue(isServingBeyondPartition(false));
+    }
+
+    @Test
+    @ExpectedToFail("Those hosts can also be down, and withheld changes can expire if the stream then ends")
+    void assumesThatACutOffMinorityServesWhileChangesAreWithheld() throws IOException {
+        assertTrue(isServingBeyondPartition(true));
+    }
+
+    private boolean isServingBeyondPartition(boolean hasWithheldChanges) throws IOException {
         startCluster(5, Transport.PLAINTEXT, Map.of(), null);
         List<Integer> nodeIds = cluster.admin.getClusterState().getShard(0).getDataNodeIds();
-        ServingShardMonitor monitor = new ServingShardMonitor(nodeIds.getFirst(), cluster.admin, _ -> true);
-
         cluster.stopNode(nodeIds.get(1));
         cluster.stopNode(nodeIds.get(2));
+        cluster.waitForStatus(status -> status.shards().getFirst().leaderNodeId() == null);
 
-        cluster.waitForStatus(_ -> !monitor.isServing(new UnreadableShard(0, nodeIds, true))
-                && monitor.isServing(new UnreadableShard(0, nodeIds, false)));
+        return new ServingShardMonitor(nodeIds.getFirst(), cluster.admin, _ -> true)
+                .surveyPeers()
+                .test(new UnreadableShard(0, nodeIds, hasWithheldChanges));
     }
 
     @Test
