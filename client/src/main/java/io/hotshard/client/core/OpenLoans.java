@@ -8,11 +8,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,6 @@ final class OpenLoans {
         }
     }
 
-    /** range lies within that of one cursor. */
     private record Fence(int borrowerShardId, ShardRange range, PageStart start) {}
 
     private final Map<Long, List<Long>> hashesByLoanId = new HashMap<>();
@@ -95,9 +95,13 @@ final class OpenLoans {
         List<Long> endedHashes = new ArrayList<>();
         update.lentHashesByLoanId()
                 .forEach((loanId, hashes) -> replaceHashes(loanId, update::containsHash, hashes, endedHashes));
-        if (removeFences(
-                fence -> Boolean.FALSE.equals(update.isFencedByShardId().get(fence.borrowerShardId))
-                        && fence.range.overlapsAny(update.ranges()))) {
+        boolean hasEndedFence = false;
+        for (ShardRange range : update.ranges()) {
+            hasEndedFence |= removeFences(
+                    range,
+                    shardId -> Boolean.FALSE.equals(update.isFencedByShardId().get(shardId)));
+        }
+        if (hasEndedFence) {
             endedHashes.addAll(partitionsByHash.keySet());
         }
         endedHashes.stream().filter(hash -> !hasWithheldChanges.test(hash)).forEach(this::advanceStart);
@@ -110,7 +114,7 @@ final class OpenLoans {
         List<Long> endedHashes = new ArrayList<>(partitionsByHash.keySet());
         List.copyOf(hashesByLoanId.keySet())
                 .forEach(loanId -> replaceHashes(loanId, range::containsHash, List.of(), endedHashes));
-        removeFences(fence -> fence.range.overlapsAny(List.of(range)));
+        removeFences(range, shardId -> true);
         endedHashes.forEach(this::tryRemovePartition);
         currentStart.cursors = RangeCursor.subtractRange(currentStart.cursors, range);
         referencedStarts.forEach(start -> start.cursors = RangeCursor.subtractRange(start.cursors, range));
@@ -180,9 +184,22 @@ final class OpenLoans {
         return null;
     }
 
-    private boolean removeFences(Predicate<Fence> filter) {
-        fences.stream().filter(filter).forEach(fence -> releaseStart(fence.start));
-        return fences.removeIf(filter);
+    /** Ends the fences of the matching borrowers within range, and keeps their other hashes. Returns whether there was one. */
+    private boolean removeFences(ShardRange range, IntPredicate isBorrower) {
+        boolean hasRemoved = false;
+        for (ListIterator<Fence> iterator = fences.listIterator(); iterator.hasNext(); ) {
+            Fence fence = iterator.next();
+            if (isBorrower.test(fence.borrowerShardId) && fence.range.overlapsAny(List.of(range))) {
+                iterator.remove();
+                for (RangeCursor part :
+                        RangeCursor.subtractRange(List.of(RangeCursor.createUnlocated(fence.range, false)), range)) {
+                    iterator.add(new Fence(fence.borrowerShardId, part.range(), retainStart(fence.start)));
+                }
+                releaseStart(fence.start);
+                hasRemoved = true;
+            }
+        }
+        return hasRemoved;
     }
 
     private PageStart retainStart(PageStart start) {
