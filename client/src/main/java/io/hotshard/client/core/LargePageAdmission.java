@@ -15,11 +15,11 @@ final class LargePageAdmission {
     static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
     static final int TIMEOUT_SECONDS = 60;
 
+    /** A longer time without an attempt, as while the consumer's own reader is blocked, restarts the timeout. */
+    private static final long MAX_ATTEMPT_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** Charged while the size is unknown. It is about that of the largest log entry. */
     private static final long REQUEST_BYTES = 72L * 1024 * 1024;
-
-    /** After a longer time without an attempt, other consumers can have released the memory meanwhile. */
-    private static final long MAX_ATTEMPT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final Set<Integer> refusedShardIds = new HashSet<>();
     private @Nullable MemoryLease lease;
@@ -28,6 +28,7 @@ final class LargePageAdmission {
     private boolean isPageTaken;
     private long nextAttemptNs = Long.MIN_VALUE;
     private long waitStartNs = Long.MAX_VALUE;
+    /** Of the current wait. */
     private long lastAttemptNs = Long.MIN_VALUE;
 
     /** Without a lease, all pages are accepted. */
@@ -54,9 +55,10 @@ final class LargePageAdmission {
         }
         boolean isAdmitted = lease.tryAcquireBytes(REQUEST_BYTES);
         admittedShardId = isAdmitted ? shardId : Frames.NO_SHARD;
-        boolean continuesWait = lastAttemptNs >= nowNs - MAX_ATTEMPT_INTERVAL_NS;
-        waitStartNs = isAdmitted ? Long.MAX_VALUE : continuesWait ? Math.min(waitStartNs, nowNs) : nowNs;
-        lastAttemptNs = nowNs;
+        if (isAdmitted || lastAttemptNs < nowNs - MAX_ATTEMPT_GAP_NS) {
+            waitStartNs = isAdmitted ? Long.MAX_VALUE : nowNs;
+        }
+        lastAttemptNs = isAdmitted ? Long.MIN_VALUE : nowNs;
         return isAdmitted;
     }
 

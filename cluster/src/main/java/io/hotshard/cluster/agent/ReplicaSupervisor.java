@@ -38,6 +38,10 @@ final class ReplicaSupervisor {
     private final SortedSet<Integer> openShardIds = new TreeSet<>();
     private final Set<Integer> busyShardIds = new HashSet<>();
     private final Map<Integer, RemovalChecker> removalCheckersByShardId = new HashMap<>();
+
+    /** The tombstones whose storage has failed. Each can be on disk, so its replica must not reopen. */
+    private final Map<Integer, Marker> unstoredTombstonesByShardId = new HashMap<>();
+
     private ClusterState state = ClusterState.EMPTY;
     private final SortedMap<Integer, MarkerKind> assignedKindsByShardId = new TreeMap<>();
 
@@ -81,6 +85,12 @@ final class ReplicaSupervisor {
                 .filter(marker -> !marker.isTombstone())
                 .map(Marker::shardId)
                 .toList();
+    }
+
+    /** Returns work that stores the markers which another program has removed. A replica without one would never be deleted. */
+    FileTasks.Work planMarkerRepair() {
+        List<Marker> markers = List.copyOf(markersByShardId.values());
+        return () -> files.restoreMarkers(markers);
     }
 
     void applyState(ClusterState newState) {
@@ -129,6 +139,12 @@ final class ReplicaSupervisor {
             if (kind != null && (marker == null || state.getVersion() >= marker.version())) {
                 createReplica(state.getShard(shardId), kind, marker);
             }
+            return;
+        }
+        Marker unstoredTombstone = unstoredTombstonesByShardId.remove(shardId);
+        if (unstoredTombstone != null) {
+            busyShardIds.add(shardId);
+            storeTombstone(marker, unstoredTombstone);
             return;
         }
         if (openShardIds.add(shardId)) {
@@ -208,6 +224,8 @@ final class ReplicaSupervisor {
         tasks.submitWork("store " + tombstone, () -> files.replaceMarker(marker, tombstone), succeeded -> {
             if (succeeded) {
                 deleteFiles(tombstone);
+            } else {
+                unstoredTombstonesByShardId.put(tombstone.shardId(), tombstone);
             }
             finishStep(tombstone, succeeded);
         });
