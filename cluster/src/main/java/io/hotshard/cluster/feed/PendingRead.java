@@ -25,6 +25,9 @@ final class PendingRead {
     /** A page can exceed its request's maxBytes by one entry. Above this, the request must accept large pages. */
     private static final int MAX_SMALL_PAGE_BYTES = 2 * MAX_PAGE_BYTES;
 
+    /** The pages of a consumer that keeps up are smaller, so slow readers do not delay it. */
+    private static final int MAX_UNRESERVED_PAGE_BYTES = 128 * 1024;
+
     private static final long MAX_WAIT_MS = 1_000;
 
     /** How long a replica may take to reach a cursor that another one has advanced. */
@@ -152,7 +155,7 @@ final class PendingRead {
         Consumer<byte[]> onEncoded = frame -> {
             readCount.decrement();
             source.lag.recordPage(shardTimeMs - Math.min(shardTimeMs, page.getFirstBatchTimeMs()), nowNs);
-            connection.sendFrame(frame);
+            sendIfMemoryRemains(frame);
             admission.releaseBytes();
         };
         readCount.increment();
@@ -197,6 +200,18 @@ final class PendingRead {
         return new ChangeMessage.Page(
                         request.requestId(), cursors, cost, hasMore, page.takeChanges(), page.getLoanUpdates())
                 .encodeFrame(source.shardId);
+    }
+
+    /** A refusal keeps the pages of many consumers that do not read within the node's limit of unsent replies. */
+    private void sendIfMemoryRemains(byte[] frame) {
+        if (frame.length <= MAX_UNRESERVED_PAGE_BYTES) {
+            connection.sendFrame(frame);
+        } else if (connection.tryReserveBytes(frame.length)) {
+            connection.sendFrame(frame);
+            connection.releaseReservedBytes(frame.length);
+        } else {
+            connection.sendFrame(encodeFailure(source.createRefusal("has too many unsent replies for a large page")));
+        }
     }
 
     private byte[] encodeFailure(CallError error) {
