@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Outcome;
@@ -11,6 +12,7 @@ import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.controller.Command;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
 import io.hotshard.transport.relay.RelayRouter;
@@ -28,6 +30,16 @@ import org.jspecify.annotations.Nullable;
  * loop, each paid order is refunded 100 to 300 ms later, and deposits reach all shards meanwhile.
  */
 final class CrowdScenario implements AutoCloseable {
+    /** Where the hot event is. */
+    enum Placement {
+        /** On a general shard, until the controller isolates it. */
+        AUTOMATIC,
+        /** On a general shard throughout. */
+        GENERAL,
+        /** On its own shard from the start. */
+        ISOLATED
+    }
+
     /** One simulated call stands for this many. scripts/simulate can change it. */
     static final int CALL_SCALE = Integer.getInteger("simulation.callScale", 10);
 
@@ -40,6 +52,7 @@ final class CrowdScenario implements AutoCloseable {
     private static final int FAN_COUNT = 2_000_000;
     private static final int LOG_SEGMENT_BYTES = 512 * 1024;
     private static final long EVENT_ID = 45;
+    private static final long EVENT_HASH = CrowdApplication.EVENT.hashPartition(EVENT_ID);
     private static final long TIMEOUT_MS = 60_000;
 
     final SimulatedCluster cluster;
@@ -58,6 +71,10 @@ final class CrowdScenario implements AutoCloseable {
     private long maxOrderCount;
 
     CrowdScenario(long seed, Crowd crowd) {
+        this(seed, crowd, Placement.AUTOMATIC);
+    }
+
+    CrowdScenario(long seed, Crowd crowd, Placement placement) {
         this.crowd = crowd;
         random = new SplittableRandom(seed);
         SplittableRandom stallRandom = random.split(); // All crowds of one seed meet the same stalls.
@@ -65,14 +82,18 @@ final class CrowdScenario implements AutoCloseable {
                 seed,
                 application,
                 new ClusterOptions(NODE_COUNT, NODE_COUNT, 3, 1, 1, 0.5, createShardOptions())
-                        .withControlPlane(ControlOptions.createDefault(1L << 32), 0, NODE_COUNT)
+                        .withControlPlane(createControlOptions(placement), 0, NODE_COUNT)
                         .withRelayThreshold(RelayRouter.DEFAULT_FRAMES_PER_SECOND));
         events = cluster.getEvents();
         cluster.waitUntilHealthy(TIMEOUT_MS);
+        if (placement == Placement.ISOLATED) {
+            isolateEvent();
+        }
         hotClients = createClients(crowd.clientCount, crowd.options);
         backgroundClients = createClients(BACKGROUND_CLIENT_COUNT, ClientOptions.DEFAULT);
         cluster.runFor(3_000); // Each shard's leadership reaches its preferred node.
-        hotShard = cluster.getShard(cluster.getDirectory().findShardId(CrowdApplication.EVENT.hashPartition(EVENT_ID)));
+        hotShard =
+                cluster.getShard(cluster.getLatestState().getOwner(EVENT_HASH).shardId());
         hotNode = Objects.requireNonNull(hotShard.findLeader()).getNode();
         CpuCosts costs = CpuCosts.TWO_CORE_MACHINE.scaleCalls(CALL_SCALE);
         cluster.getNodes().forEach(node -> node.getCpu().setCosts(costs, stallRandom.split()));
@@ -159,6 +180,23 @@ final class CrowdScenario implements AutoCloseable {
                 defaults.minCheckpointIntervalBytes(),
                 defaults.electionTimeoutMs(),
                 defaults.batchIntervalUs());
+    }
+
+    private static ControlOptions createControlOptions(Placement placement) {
+        ControlOptions defaults = ControlOptions.createDefault(1L << 32);
+        return new ControlOptions(
+                defaults.pollIntervalMs(),
+                defaults.repairDelayMs(),
+                defaults.balanceDelayMs(),
+                placement == Placement.GENERAL ? Integer.MAX_VALUE : defaults.hotCallsPerSecond(),
+                defaults.isolationDelayMs(),
+                defaults.rowMemoryBytes());
+    }
+
+    private void isolateEvent() {
+        ControlledCluster control = new ControlledCluster(cluster);
+        assertNull(control.runCommand(0, new Command.Isolate("event:" + EVENT_ID)));
+        control.waitForState(state -> state.isPartitionPlaced(EVENT_HASH), TIMEOUT_MS);
     }
 
     private List<SimulatedClient> createClients(int clientCount, ClientOptions options) {

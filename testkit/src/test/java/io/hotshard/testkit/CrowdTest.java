@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.testkit.CrowdScenario.Placement;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,17 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
-/** Takes each crowd through rising load, overload and recovery once, and prints and checks what it saw. */
+/**
+ * Takes each crowd through rising load, overload and recovery once, and prints and checks what it saw. The event does not
+ * move, since the slowed node would then no longer be its leader.
+ */
 final class CrowdTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
     private static final List<Crowd> CROWDS = List.of(Crowd.values());
@@ -47,7 +54,8 @@ final class CrowdTest {
 
     @BeforeAll
     static void runCrowds() {
-        reports = CROWDS.parallelStream().collect(Collectors.toMap(crowd -> crowd, CrowdTest::runSteps));
+        reports = CROWDS.parallelStream()
+                .collect(Collectors.toMap(crowd -> crowd, crowd -> runSteps(crowd, Placement.GENERAL)));
         for (Crowd crowd : CROWDS) {
             System.out.printf("%-22s%s%n", crowd, CrowdReport.HEADER);
             reports.get(crowd)
@@ -80,10 +88,16 @@ final class CrowdTest {
     @ParameterizedTest
     @FieldSource("CROWDS")
     void answersHighPriorityCallsPromptly(Crowd crowd) {
-        assertInEachStep(crowd, (label, report) -> {
-            assertAtMost(250, report.refunds().computeLatencyMs(99), label + " refundP99Ms");
-            assertEquals(0, report.refunds().getErrorCount(), label + " refundErrorCount");
-        });
+        assertInEachStep(crowd, CrowdTest::assertPromptRefunds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "calls that have waited for borrowed rows resume regardless of their priority",
+            withExceptions = AssertionFailedError.class)
+    void answersHighPriorityCallsOfIsolatedEventPromptly() {
+        runSteps(Crowd.FEW_CLIENTS, Placement.ISOLATED)
+                .forEach((step, report) -> assertPromptRefunds(step.name(), report));
     }
 
     @ParameterizedTest
@@ -106,9 +120,9 @@ final class CrowdTest {
         return CROWDS.subList(1, CROWDS.size());
     }
 
-    private static Map<Step, CrowdReport> runSteps(Crowd crowd) {
+    private static Map<Step, CrowdReport> runSteps(Crowd crowd, Placement placement) {
         Map<Step, CrowdReport> reportsByStep = new EnumMap<>(Step.class);
-        try (CrowdScenario scenario = new CrowdScenario(SEED, crowd)) {
+        try (CrowdScenario scenario = new CrowdScenario(SEED, crowd, placement)) {
             for (Step step : Step.values()) {
                 scenario.getHotNode().getCpu().setCostFactor(step.leaderSlowdown);
                 reportsByStep.put(step, scenario.runLoad(step.loadFactor, step.secondCount));
@@ -133,6 +147,11 @@ final class CrowdTest {
         CallRecorder purchases = getPurchases(crowd, step);
         assertAtLeast(0.9 * peakGoodput, purchases.getGoodput(), crowd + " goodput");
         assertAtLeast(0.5 * peakGoodput, purchases.getMinGoodput(), crowd + " minGoodput");
+    }
+
+    private static void assertPromptRefunds(String label, CrowdReport report) {
+        assertAtMost(250, report.refunds().computeLatencyMs(99), label + " refundP99Ms");
+        assertEquals(0, report.refunds().getErrorCount(), label + " refundErrorCount");
     }
 
     private static void assertInEachStep(Crowd crowd, BiConsumer<String, CrowdReport> assertion) {
