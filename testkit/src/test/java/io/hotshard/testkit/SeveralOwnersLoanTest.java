@@ -116,6 +116,27 @@ final class SeveralOwnersLoanTest {
     }
 
     @Test
+    void returnsContendedRowDuringHandoverOfDeclinedRow() {
+        CounterId grantedCounter = scenario.getCounterId(OWNER, 1);
+        borrowWithDeclinedRow(grantedCounter);
+
+        DirectCall ownersCall = scenario.sendCall(INCREMENT, OWNER, grantedCounter);
+        scenario.cluster.runFor(60);
+
+        assertTrue(ownersCall.isAnswered());
+    }
+
+    @Test
+    void returnsUncontendedRowDuringOutageOfDeclinedRow() {
+        borrowWithDeclinedRow(scenario.getCounterId(OWNER, 1));
+        assertEquals(2, scenario.getStatistics(OWNER).lentRowCount());
+
+        scenario.cluster.runFor(280);
+
+        assertEquals(1, scenario.getStatistics(OWNER).lentRowCount());
+    }
+
+    @Test
     void waitsForOwnRowThatWasLentMeanwhile() {
         HeldFrames acquires = holdFramesForThird();
         DirectCall call = scenario.sendCall(INCREMENT, HOME, homeCounter, thirdCounter);
@@ -161,6 +182,16 @@ final class SeveralOwnersLoanTest {
         assertEquals(
                 List.of(WARM_UP_CALL_COUNT + 1L, WARM_UP_CALL_COUNT + 1L),
                 scenario.sendCall(READ, HOME, ownerCounter, thirdCounter).awaitCounts());
+    }
+
+    /** Starts a call that gets grantedCounter, and waits for ownerCounter, which stays lent to another shard. */
+    private void borrowWithDeclinedRow(CounterId grantedCounter) {
+        HeldFrames grants = scenario.network.holdFrames(frame ->
+                frame.isFromShardToShard(OWNER, THIRD) && !frame.messages().isEmpty());
+        scenario.sendCall(INCREMENT, THIRD, ownerCounter);
+        grants.waitForFrames(1);
+        scenario.sendCall(INCREMENT, HOME, ownerCounter, grantedCounter);
+        scenario.runForRoundTrip();
     }
 
     private void borrowFreeRowsOfOwner() {
