@@ -27,12 +27,6 @@ final class PaidOrderGaps {
         lastPaidNsByShardId.put(walletShardId, endNs);
     }
 
-    /** Excludes a pause of the load. The next gaps start with their purchases. */
-    void forgetLastOrders() {
-        lastPaidNsByEventId.clear();
-        lastPaidNsByShardId.clear();
-    }
-
     /** Returns the longest of the gaps that have ended since the previous call. */
     Maximums takeMaximums() {
         Maximums maximums = new Maximums(gapsMsByEventId, walletShardGapNs / EventQueue.MS);

@@ -19,6 +19,7 @@ import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
 import io.hotshard.transport.relay.RelayRouter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,9 +41,6 @@ final class ScaleScenario implements AutoCloseable {
     static final long SALE_EVENT_ID = 0;
     static final int ZONE_COUNT = 3;
 
-    /** Otherwise the load pauses while the controller works, which makes the test several times faster. */
-    private static final boolean HAS_CONTINUOUS_LOAD = System.getProperty("simulation.nodeCount") != null;
-
     /** Selects {@link RentedMachines}, and the background of a tour on them. */
     private static final boolean IS_RENTED = Boolean.getBoolean("simulation.rented");
 
@@ -59,7 +57,7 @@ final class ScaleScenario implements AutoCloseable {
     /** The reserved nodes besides the sale's relays: three for its replicas, and six for other events. */
     private static final int RESERVED_REPLICA_COUNT = 9;
 
-    /** The reserved nodes of a tour: about 19 for its replicas, and the rest for relays. */
+    /** The reserved nodes of a tour: its replicas take those that no relay needs. */
     private static final int MIN_TOUR_NODE_COUNT = 27;
 
     private static final double TOUR_NODE_FRACTION = 0.3;
@@ -72,6 +70,9 @@ final class ScaleScenario implements AutoCloseable {
     final ControlledCluster control;
     final long isolationMs;
     final PaidOrderGaps gaps = new PaidOrderGaps();
+
+    /** One report for each call of {@link #runSecond}. */
+    final List<ScaleReport> waitReports = new ArrayList<>();
 
     private final CrowdApplication application = new CrowdApplication(this::chargeCall);
     private final Long2LongCounterMap minOrderCountsByEventId = new Long2LongCounterMap(0);
@@ -142,7 +143,7 @@ final class ScaleScenario implements AutoCloseable {
         cluster.waitUntilHealthy(ControlledCluster.TIMEOUT_MS);
         isolationMs = tour == null
                 ? isolateDates(new Command.Isolate("event:" + SALE_EVENT_ID), 1)
-                : isolateDates(tour.createCommand(nodeCount < FULL_SALE_NODE_COUNT), TourDates.ANNOUNCED_COUNT);
+                : isolateDates(tour.createCommand(), TourDates.ANNOUNCED_COUNT);
         saleClients = createClients(Math.max(1, (int) (saleFraction * FULL_SALE_CLIENT_COUNT)));
         backgroundClients = createClients(IS_RENTED ? RENTED_BACKGROUND_CLIENT_COUNT : BACKGROUND_CLIENT_COUNT);
         for (SimulatedNode node : cluster.getNodes()) {
@@ -251,15 +252,12 @@ final class ScaleScenario implements AutoCloseable {
         }
     }
 
-    /** With continuous load, it prints a row that starts with activity and progressCount. */
+    /** Continues the load during a wait, and prints a row that starts with activity and progressCount. */
     void runSecond(String activity, int progressCount) {
-        if (HAS_CONTINUOUS_LOAD) {
-            System.out.printf(
-                    "  %-12s%5d  %s%n", activity, progressCount, runLoad(1, 1).formatRow());
-        } else {
-            cluster.runFor(1_000);
-            gaps.forgetLastOrders();
-        }
+        waitReports.add(runLoad(1, 1));
+        System.out.printf(
+                "  %-12s%5d  %s%n",
+                activity, progressCount, waitReports.getLast().formatRow());
     }
 
     /** Waits for all calls, and checks the busiest events' order counts against the results and NOT_APPLIED errors. */

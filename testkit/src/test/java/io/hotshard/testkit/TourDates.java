@@ -19,14 +19,16 @@ record TourDates(double loadFraction) {
     private static final double ZIPF_EXPONENT = 0.9;
     private static final double PURCHASES_PER_ATTEMPT = 57.0 / 80;
     private static final double CALLS_PER_ATTEMPT = 1 + PURCHASES_PER_ATTEMPT;
-    private static final int NODE_CALLS_PER_SECOND = 210_000;
+
+    /** The default of --node-capacity. */
+    private static final int NODE_CALLS_PER_SECOND = 150_000;
 
     double getPurchasesPerSecond(int dateIndex) {
         return PURCHASES_PER_ATTEMPT * getAttemptsPerSecond(dateIndex);
     }
 
-    /** A small cluster lacks the relays for the declared capacity, so it needs force. */
-    Command.IsolatePartitions createCommand(boolean force) {
+    /** The hottest date exceeds the default capacity of a leader, so the command needs force, as the benchmark's does. */
+    Command.IsolatePartitions createCommand() {
         return new Command.IsolatePartitions(
                 IntStream.range(0, ANNOUNCED_COUNT)
                         .mapToObj(index -> new PartitionRate(
@@ -34,7 +36,7 @@ record TourDates(double loadFraction) {
                         .toList(),
                 Math.round(loadFraction * NODE_CALLS_PER_SECOND),
                 false,
-                force);
+                /* force= */ true);
     }
 
     private double getAttemptsPerSecond(int dateIndex) {

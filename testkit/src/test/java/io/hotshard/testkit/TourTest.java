@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.directory.ShardRecord;
@@ -100,6 +101,12 @@ final class TourTest {
     @EnumSource(names = {"ZONE_STAYS_LOST", "ZONE_RETURNS", "REPLICAS_ARE_SPREAD"})
     void answersAllCallsPromptly(Step step) {
         REPORTS.get(step).assertPromptAnswers(MAX_LATENCY_MS);
+    }
+
+    @Test
+    void answersAllCallsPromptlyWhileReplicasChange() {
+        assertFalse(SCENARIO.waitReports.isEmpty());
+        SCENARIO.waitReports.forEach(report -> report.assertPromptAnswers(MAX_LATENCY_MS));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.EnumMap;
@@ -73,6 +74,12 @@ final class ZoneLossTest {
     @EnumSource(names = {"STEADY", "ZONE_STAYS_LOST", "ZONE_RETURNS", "REPLICAS_ARE_SPREAD"})
     void answersAllCallsPromptly(Step step) {
         REPORTS.get(step).assertPromptAnswers(MAX_LATENCY_MS);
+    }
+
+    @Test
+    void answersAllCallsPromptlyWhileReplicasChange() {
+        assertFalse(SCENARIO.waitReports.isEmpty());
+        SCENARIO.waitReports.forEach(report -> report.assertPromptAnswers(MAX_LATENCY_MS));
     }
 
     private static void injectFaults(Step step) {
