@@ -54,6 +54,7 @@ Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, whi
 | Behind version 3 | Why 0.4.0 cannot take part |
 |---|---|
 | `RebuildRequest`, `RebuildPermit`, `Recipient.OUTDATED_REPLICA` and the history row `SHARED_TERM` | New messages |
+| `LogSuffix`, and an open follower's `RebuildRequest` | New messages |
 | Log entries above 30 MiB | Its followers refuse them |
 | Loan updates in the feed's pages, and cursor format 2 | A rollback could not continue the cursor |
 | The revision of the paused functions in a shard's metadata | Its leaders would not keep it current |
@@ -70,6 +71,7 @@ Other changes need no version, because 0.4.0 ignores them or never gets them:
 - An archive has the objects `damaged/*` and `cluster-id`, and a backup the attachment `paused-functions.txt`.
 - A shard's directory has the empty file `reached-time-MS`, and an archive the markers `spare-periods/*`.
 - The version of a setting can skip ahead.
+- A legacy lookup can have the flag `LOOKUP`, and Kafka's offsets two further fields.
 
 The simulator gives each node a version that travels with its frames. Every fourth seed starts at version 1 or 2.
 
