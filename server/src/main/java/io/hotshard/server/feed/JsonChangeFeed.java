@@ -13,6 +13,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ChangeConsumer;
 import io.hotshard.client.core.FeedCursor;
 import io.hotshard.client.core.UnreadableShard;
+import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.MemoryLease;
 import io.hotshard.protocol.feed.ChangeReader;
 import io.hotshard.protocol.json.ChangeJsonWriter;
@@ -176,8 +177,8 @@ public final class JsonChangeFeed implements AutoCloseable {
         return catalog.listTableSchemas()
                 .filter(table -> table.name().equals(name) && (hasCursor || catalog.findTable(name) != null))
                 .findFirst()
-                .orElseThrow(
-                        () -> new InvalidArgumentException("table '" + name + "' is not one of " + catalog.getTables()))
+                .orElseThrow(() -> new InvalidArgumentException(
+                        "table '" + LogText.abbreviateName(name) + "' is not one of " + catalog.getTables()))
                 .id();
     }
 }
