@@ -77,7 +77,7 @@ final class Follower implements Role {
 
     /** Followers stand in the order of their ranks, which avoids most split votes. */
     void resetElectionTimer() {
-        electionDeadlineNs = context.getNowNs() + context.electionTimeoutNs + getStaggerNs(10);
+        electionDeadlineNs = context.getNowNs() + context.getFollowerTimeoutNs() + getStaggerNs(10);
     }
 
     void expireElectionTimer() {

@@ -251,6 +251,6 @@ public interface Replica {
 
     ReplicaStatus getStatus();
 
-    /** Replaces {@link ReplicaOptions#electionTimeoutMs} for the timers that start from now on. */
+    /** Replaces {@link ReplicaOptions#electionTimeoutMs} for the timers that start from now on. A follower defers a shorter one. */
     void setElectionTimeoutMs(int timeoutMs);
 }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state and services that outlive a role. */
 final class ReplicaContext {
+    /** Exceeds the time in which a changed setting reaches all nodes. */
+    private static final long SETTING_PROPAGATION_NS = 5_000_000_000L;
+
     /** How long a replica avoids leading after a read error, so that its successor can finish a large transfer. */
     private static final long READ_ERROR_BACKOFF_NS = TimeUnit.MINUTES.toNanos(10);
 
@@ -74,6 +77,8 @@ final class ReplicaContext {
     private ExpiryFloor expiryFloor = ExpiryFloor.NONE;
     private boolean installingCheckpoint;
     private long lastSequence;
+    private long previousTimeoutNs;
+    private long previousTimeoutEndNs = Long.MIN_VALUE;
     private int clusterVersion = ClusterVersions.V1;
 
     ReplicaContext(
@@ -661,8 +666,18 @@ final class ReplicaContext {
 
     /** The heartbeat interval never grows, because a follower can get a longer timeout later than its leader. */
     void setElectionTimeoutMs(int timeoutMs) {
-        electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+        long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+        if (timeoutNs < electionTimeoutNs) {
+            previousTimeoutNs = getFollowerTimeoutNs();
+            previousTimeoutEndNs = getNowNs() + SETTING_PROPAGATION_NS;
+        }
+        electionTimeoutNs = timeoutNs;
         heartbeatIntervalNs = Math.min(heartbeatIntervalNs, electionTimeoutNs / 5);
         clock.setToleranceNs(electionTimeoutNs / 10);
+    }
+
+    /** A follower defers a shorter timeout, because its leader can get that later, and send heartbeats less often until then. */
+    long getFollowerTimeoutNs() {
+        return getNowNs() < previousTimeoutEndNs ? Math.max(previousTimeoutNs, electionTimeoutNs) : electionTimeoutNs;
     }
 }
