@@ -103,6 +103,30 @@ final class OrderSyncExampleTest {
     }
 
     @Test
+    void copiesEarlierOrderFromFirstSnapshotWithoutConfirmingIt() throws Exception {
+        HttpServer mail = startMailService();
+        try (CommandProcesses processes = new CommandProcesses(directory, Map.of("LC_ALL", "C"));
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"), 1, Transport.PLAINTEXT, Map.of())
+                        .startAllNodes();
+                HotshardClient client = cluster.connectClient()) {
+            String jdbcUrl = PostgresqlServer.startServer(processes, databaseDirectory);
+            createEvent(cluster, client);
+            long earlierOrderId = purchaseSeat(client, 0);
+
+            processes.startJava(listArguments(jdbcUrl, mail));
+            waitForCopy(client, jdbcUrl);
+            client.call(Functions.TRANSFER_ORDER, new TransferOrderRequest(EVENT_ID, earlierOrderId, 0, 1))
+                    .getValue();
+            long laterOrderId = purchaseSeat(client, 1);
+
+            waitForConfirmations(client, jdbcUrl);
+            assertEquals(Set.of("order-" + EVENT_ID + "-" + laterOrderId), acceptedKeys);
+        } finally {
+            mail.stop(0);
+        }
+    }
+
+    @Test
     void confirmsOrderThatItsSnapshotShowsAsRefunded() throws Exception {
         HttpServer mail = startMailService();
         try (CommandProcesses processes = new CommandProcesses(directory, Map.of("LC_ALL", "C"));

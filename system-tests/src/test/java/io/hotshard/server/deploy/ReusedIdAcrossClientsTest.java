@@ -16,11 +16,15 @@ import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
-/** A deploy removes a constructor that limits amount to 100. The replaced constructor no longer defines equal arguments. */
+/** A deploy removes a constructor that limits amount to 100. See journal/bugs/requests/retry-conflicts-between-clients.md. */
 final class ReusedIdAcrossClientsTest {
     record LimitedPayment(long amount) {
         LimitedPayment {
@@ -46,19 +50,40 @@ final class ReusedIdAcrossClientsTest {
     @TempDir
     private Path directory;
 
-    /** The cluster receives the same bytes as in the next test. */
     @Test
-    void refusesRawRetryOfArgumentsThatOnlyTheClientHasLimited() throws IOException {
-        assertConflictAfterJavaCall(LimitedPayment.class, new LimitedPayment(500));
+    @ExpectedToFail(
+            value = "the cluster receives the same bytes as in refusesIdThatCurrentJavaClientUsedWithOtherAmount",
+            withExceptions = AssertionFailedError.class)
+    void repeatsResultOfReplacedVersionsJavaClient() throws IOException {
+        assertEquals(
+                FIRST_RESPONSE,
+                postAfterJavaCall(LimitedPayment.class, new LimitedPayment(500), 500)
+                        .getFirst());
+    }
+
+    @Test
+    void executesRequestOfReplacedVersionsJavaClientOnce() throws IOException {
+        List<String> responses = postAfterJavaCall(LimitedPayment.class, new LimitedPayment(500), 500, 100);
+
+        assertTrue(
+                responses.getFirst().equals(FIRST_RESPONSE) || isConflict(responses.getFirst()), responses::toString);
+        assertEquals(FIRST_RESPONSE, responses.getLast());
     }
 
     @Test
     void refusesIdThatCurrentJavaClientUsedWithOtherAmount() throws IOException {
-        assertConflictAfterJavaCall(Payment.class, new Payment(100));
+        List<String> responses = postAfterJavaCall(Payment.class, new Payment(100), 500, 100);
+
+        assertTrue(isConflict(responses.getFirst()), responses::toString);
+        assertEquals(FIRST_RESPONSE, responses.getLast());
     }
 
-    /** Sends javaPayment after the deploy, and then two amounts over HTTP with the same request ID. */
-    private <A extends Record> void assertConflictAfterJavaCall(Class<A> argumentType, A javaPayment)
+    private static boolean isConflict(String response) {
+        return response.contains(ErrorCode.REQUEST_ID_CONFLICT.name());
+    }
+
+    /** Sends javaPayment after the deploy, and returns the responses to httpAmounts with the same request ID. */
+    private <A extends Record> List<String> postAfterJavaCall(Class<A> argumentType, A javaPayment, long... httpAmounts)
             throws IOException {
         TransactionFunction<A, Receipt> function = TransactionFunction.define("pay", argumentType, Receipt.class)
                 .homeIn(PartitionKind.define("counter"), _ -> 1)
@@ -71,9 +96,11 @@ final class ReusedIdAcrossClientsTest {
             try (HotshardClient client = cluster.connectClient()) {
                 client.call(function, javaPayment, requestId).getValue();
             }
-            String response = postAmount(cluster, requestId, 500);
-            assertTrue(response.contains(ErrorCode.REQUEST_ID_CONFLICT.name()), response);
-            assertEquals(FIRST_RESPONSE, postAmount(cluster, requestId, 100));
+            List<String> responses = new ArrayList<>();
+            for (long httpAmount : httpAmounts) {
+                responses.add(postAmount(cluster, requestId, httpAmount));
+            }
+            return responses;
         }
     }
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** All nodes have stopped. Node 0 starts first, and crashes before any peer has its jar. Shard 1 has no replica on node 0. */
 final class UnuploadedJarTest {
@@ -45,8 +47,27 @@ final class UnuploadedJarTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "node 0 is a witness of the shard, and can have the only record of a lost commit",
+            withExceptions = AssertionFailedError.class)
+    void servesWritesWithoutOperatorIfCrashedNodeHadSameJar() throws Exception {
+        restartCluster(firstJarFile);
+
+        assertEquals("{\"status\":\"OK\"}", sendWrite());
+    }
+
+    @Test
+    void servesWritesWithoutOperatorOnceCrashedNodeReturns() throws Exception {
+        restartCluster(firstJarFile);
+        cluster.startNode(0);
+
+        assertEquals("{\"status\":\"OK\"}", sendWrite());
+    }
+
+    @Test
     void servesWritesIfCrashedNodeHadSameJar() throws Exception {
         restartCluster(firstJarFile);
+        declareCrashedNodeDestroyed();
 
         assertEquals("{\"status\":\"OK\"}", sendWrite());
     }
@@ -54,6 +75,7 @@ final class UnuploadedJarTest {
     @Test
     void servesWritesIfCrashedNodeHadNewJar() throws Exception {
         restartCluster(FIRST_JAR.insertCode("functions", "\n").buildJar(directory));
+        declareCrashedNodeDestroyed();
 
         assertEquals("{\"status\":\"OK\"}", sendWrite());
     }
@@ -64,6 +86,7 @@ final class UnuploadedJarTest {
         StagedJars.stageJarWithoutUpload(cluster, newJarFile);
 
         restartCluster(firstJarFile);
+        declareCrashedNodeDestroyed();
 
         assertEquals("{\"status\":\"OK\"}", sendWrite());
     }
@@ -85,7 +108,10 @@ final class UnuploadedJarTest {
         for (int nodeId = 2; nodeId < NODE_COUNT; nodeId++) {
             cluster.startNode(nodeId);
         }
-        // Node 0 is a witness of the shard, which would otherwise wait for it.
+    }
+
+    /** Node 0 is a witness of the shard, which would otherwise wait for it. */
+    private void declareCrashedNodeDestroyed() {
         CommandRunner.runCommand(
                 0, "recover", "--destroyed-nodes=0", "--cluster=" + directory.resolve("cluster/cluster.json"));
     }
