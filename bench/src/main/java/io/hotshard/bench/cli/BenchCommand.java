@@ -43,7 +43,7 @@ public final class BenchCommand implements Subcommand {
     static final int INVALID_RUN_EXIT_CODE = 3;
 
     private static final List<String> FULL_ORDER_OPTIONS = List.of("--cluster", "--fans", "--threads", "--output");
-    private static final int FULL_ORDER_THREAD_COUNT = 4;
+    private static final int FULL_ORDER_THREAD_COUNT = 2;
 
     enum Step {
         LOAD,

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 final class ClosedLoopCaller implements BulkCaller, AutoCloseable {
     private record Sender(HotshardClient client, CallPipeline pipeline) {}
 
-    /** Enough for a million calls a second at a latency of 12 ms, and fewer than a leader lets wait for rows. */
-    private static final int MAX_OUTSTANDING_CALLS = 12_000;
+    /** More than a leader lets wait for rows, so the rates include the cost of refusals. */
+    private static final int MAX_OUTSTANDING_CALLS = 32_768;
 
     private static final ScopedValue<Sender> SENDER = ScopedValue.newInstance();
 
