@@ -251,9 +251,8 @@ class Cluster:
     def locate_partition(self, partition):
         return json.loads(self.run_cli("locate", partition, "--json").stdout)
 
-    def wait_until_healthy(self, timeout_s, before_poll=lambda: None):
+    def wait_until_healthy(self, timeout_s):
         def is_ready():
-            before_poll()
             if not self.is_reported_healthy():
                 return False
             status = self.get_status()

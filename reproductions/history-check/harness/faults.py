@@ -286,10 +286,14 @@ class FaultInjector:
 
     def require_health(self):
         self.toggle_deadline = time.monotonic() + 10
-        is_healthy = self.cluster.wait_until_healthy(60, self.start_added_nodes)
+        is_healthy = self.cluster.wait_until_healthy(60)
         self.toggle_deadline = math.inf
         if not is_healthy:
-            self.cluster.check_condition(False, "status is healthy within timeout_s=60\n" + self.cluster.run_cli("status").stdout)
+            self.cluster.check_condition(
+                False,
+                f"status is healthy within timeout_s=60, with unstarted node_ids={self.added_node_ids}\n"
+                + self.cluster.run_cli("status").stdout,
+            )
             self.stop_event.set()
         self.has_altered_disk = False
         return not self.stop_event.is_set()
