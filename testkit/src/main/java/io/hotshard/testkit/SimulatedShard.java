@@ -12,9 +12,7 @@ import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +35,14 @@ final class SimulatedShard {
     /** The same for the replicas that were verified in the term of a leader that had passed its witness check. */
     private final Map<ReplicaHost, Integer> openCountsAtService = new HashMap<>();
 
-    private final Set<List<Integer>> voterSetsSinceService = new HashSet<>();
-
     private final List<SimulatedNode> nodes;
     private ShardRecord record;
     private List<ReplicaHost> hosts;
     private @Nullable ReplicaHost duplicatedHost;
+    private List<List<Integer>> sampledVoterSets = List.of();
+
+    /** Whether, at some sample since the shard last served, the voters of that time lacked an uninterrupted majority. */
+    private boolean hasLostMajoritySinceService;
 
     /** nodes is a view of the current machine of each node ID. */
     SimulatedShard(ShardRecord record, List<SimulatedNode> nodes) {
@@ -144,10 +144,6 @@ final class SimulatedShard {
                         status.serving() && !status.history().witnesses().suspended())
                 .map(status -> status.replica().term())
                 .toList();
-        if (!servingTerms.isEmpty()) {
-            voterSetsSinceService.clear();
-        }
-        voterSetsSinceService.addAll(listVoterSets());
         for (ReplicaHost host : hosts) {
             ShardStatus status = host.findStatus();
             if (status != null && status.replica().verified()) {
@@ -157,6 +153,24 @@ final class SimulatedShard {
                 }
             }
         }
+        hasLostMajoritySinceService = servingTerms.isEmpty() && needsWitnesses();
+        sampledVoterSets = listVoterSets();
+    }
+
+    /** The voters can change during a wait for witnesses that an earlier set of voters has caused. */
+    private boolean needsWitnesses() {
+        List<Integer> nodeIds = listUninterruptedNodeIds(openCountsAtService);
+        return hasLostMajoritySinceService
+                || !isMajority(nodeIds, sampledVoterSets)
+                || !isMajority(nodeIds, listVoterSets());
+    }
+
+    private List<Integer> listUninterruptedNodeIds(Map<ReplicaHost, Integer> openCounts) {
+        return hosts.stream()
+                .filter(host -> host.findStatus() != null && host != duplicatedHost)
+                .filter(host -> Objects.equals(openCounts.get(host), host.getOpenCount()))
+                .map(host -> host.getNode().getNodeId())
+                .toList();
     }
 
     /**
@@ -196,15 +210,9 @@ final class SimulatedShard {
     /** Checks against the simulator's own record of restarts, so that the operator hides no lost verification. */
     private void checkStepIsNeeded(RecoveryStep step) {
         boolean waivesWitnesses = step.action() == RecoveryStep.Action.WAIVE_WITNESSES;
-        Map<ReplicaHost, Integer> openCounts = waivesWitnesses ? openCountsAtService : openCountsAtVerification;
-        List<Integer> uninterruptedNodeIds = hosts.stream()
-                .filter(host -> host.findStatus() != null && host != duplicatedHost)
-                .filter(host -> Objects.equals(openCounts.get(host), host.getOpenCount()))
-                .map(host -> host.getNode().getNodeId())
-                .toList();
-        // The voters can change during a wait for witnesses that an earlier set of voters has caused.
-        if (isMajority(uninterruptedNodeIds, listVoterSets())
-                && (!waivesWitnesses || isMajority(uninterruptedNodeIds, voterSetsSinceService))) {
+        List<Integer> uninterruptedNodeIds =
+                listUninterruptedNodeIds(waivesWitnesses ? openCountsAtService : openCountsAtVerification);
+        if (waivesWitnesses ? !needsWitnesses() : isMajority(uninterruptedNodeIds, listVoterSets())) {
             throw new AssertionError("the shard needs an operator for " + step + ", although nodeIds="
                     + uninterruptedNodeIds + " have not restarted since they were verified:" + describeReplicas());
         }
@@ -252,7 +260,7 @@ final class SimulatedShard {
                 .toList();
     }
 
-    private static boolean isMajority(List<Integer> nodeIds, Collection<List<Integer>> voterSets) {
+    private static boolean isMajority(List<Integer> nodeIds, List<List<Integer>> voterSets) {
         return voterSets.stream()
                 .allMatch(voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
     }
