@@ -25,4 +25,4 @@ The release's name includes the protocol and layout versions. A commit hash woul
 
 **Test.** `ClusterSettingsTest` observes a retention and a repair delay take effect. It changes the election timeout, but asserts no timing.
 On three local processes under HTTP load, the longest call after a leader's SIGSTOP took 0.23 s with `settings set electionTimeoutMs=200`, and 2.07 s with 2,000.
-One of two runs that switched between those values had one shard in term 3. I did not find out whether the start or a switch had caused that; no call failed.
+One of two runs that switched between those values had one shard in term 3. No call failed. [A switch could cause that](../bugs/replication/shorter-timeout-causes-election.md).

@@ -35,7 +35,7 @@ The likely cause is that fewer calls share each cache miss before another tenant
 
 **A busy wallet cost three round trips.** At real leaders, 2.4 to 5% of the refunds took over 131 ms, where the median was about 55. Half of the tour's fans have just tried another date.
 A call whose wallet was lent got its other rows, and asked for the wallet again. That took longer than the hold timeout of 50 ms, so it gave those rows back, and borrowed them once more when the wallet had come.
-Now only a row that another shard needs has that timeout, as for [several owners](../design/loans-from-several-owners.md).
+The change gave that timeout only to a row that another shard needs, as for [several owners](../design/loans-from-several-owners.md). It was reverted, so the three round trips remain.
 
 Eight local nodes with two hot shards, 9,000 attempts/s, a round trip of 4 ms and disk tasks of 10 ms switched the rule every 3 s. The eleven windows of each variant had 253 to 274 ms before, and 186 to 205 after.
 In the preceding run the old rule had 202 to 227, so compare only within a run. Neither was audited.

@@ -27,7 +27,7 @@ retry of that version's client. Once the Java client's version has expired, no n
 
 The constructor runs before the client gets the record, and a Java client's call names no version of the application. So the cluster receives the same
 bytes, and any server breaks one promise. A conflict in A would report `NOT_APPLIED` to a correct caller whose request was applied, while B needs a
-caller that reuses an ID. So the first result is returned.
+caller that reuses an ID. So the first result was returned. Since [identity comes from the bytes](../../design/request-identity.md), both get the conflict.
 
 If both calls use HTTP, a fix is possible: each result would store the version that encoded its arguments. That changes a stored format, and was
 not attempted.
@@ -36,4 +36,4 @@ not attempted.
 the next deploy that changes the constructor.
 
 **Test.** `RetryAcrossVersionsTest.sharesResultsBetweenOldJavaClientAndHttpAfterAnArgumentWithDefaultIsAppended`.
-Its test of a reused ID is expected to fail. `ReusedIdAcrossClientsTest` has history A, and B, which is expected to fail.
+`ReusedIdAcrossClientsTest` has history B, and A, which is expected to fail.
