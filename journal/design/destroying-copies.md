@@ -17,8 +17,8 @@ Release 0.4.0 had this rule in `DiscardCoordinator`, and weaker versions elsewhe
 | `ReplicaSupervisor.deleteReplica`, open replica | All files | The directory omits it, and its log has the removal, or a successor has committed the removal and all commits of this replica in the same history. Possibly committed entries are copied first. |
 | The same, closed replica | All files | The leader has committed the removal and the files' commit point, and no timeline that can lose commits lies between them |
 | The same, closed and unreadable for 45 s | All files | The same, for the hard state's commit point, or for the origin if that is unreadable too. It needs cluster version 3. Otherwise the files stay, and `status` warns. |
-| The same, abandoned spare shard | All files | For a repair delay, other leaders have owned all hashes, and had no loan or move with it. A leader that is recovering or suspended reports no hashes. |
-| The same, abandoned creation | All files | The directory abandons only an empty shard, and the replica's own rows assign it no range. Unapplied entries are copied first. A closed replica stays. |
+| The same, abandoned spare shard | All files | For a repair delay, other leaders have committed the ownership of all hashes, and had no loan or move with it. A leader that is recovering or suspended reports no hashes. Below cluster version 3, or if the directory can be an older copy, the next row applies too. |
+| The same, abandoned creation | All files | The directory abandons only an empty shard, and the replica's own rows have neither a range nor a handoff. Unapplied entries are copied first. A closed replica stays. |
 | The same, arbiter | Positions | It stores no data, and the directory has seen the commit of its removal |
 | `ReplicaSupervisor.prepareFiles`, `resumeDeletions` | The remainder of a deleted replica, or the files of a shard's ID before its creation | The tombstone of a deletion above, or this process's incarnation among the initial voters of a shard that the node has never reported |
 | `Follower.acceptEntries` | A conflicting suffix | An elected leader lacks it, so it is uncommitted. After a missed recovery, or a missed timeline that needed all voters, it is copied first. |

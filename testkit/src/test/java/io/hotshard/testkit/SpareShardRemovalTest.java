@@ -20,6 +20,7 @@ import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The reserved nodes of an ended isolation keep a shard without ranges. */
 final class SpareShardRemovalTest extends SpareShardFixture {
     private static final int RECOVERY_DURATION_MS = 15_000;
+    private static final CounterApplication.Command INCREMENT_ISOLATED_COUNTER =
+            new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), "");
 
     @ParameterizedTest(name = "stoppedNodeCount={0}")
     @ValueSource(ints = {2, 3})
@@ -179,6 +182,82 @@ final class SpareShardRemovalTest extends SpareShardFixture {
         replication.releaseFrames();
         test.events.runFor(RECOVERY_DURATION_MS);
         assertEquals(List.of(), getLeaderStatus(ownerShardId).engine().borrowerShardIds());
+    }
+
+    @Test
+    void keepsSourceUntilTheActivationHasCommitted() {
+        int destinationShardId = test.getState().getOwner(HASH).shardId();
+        int shardId = isolateOnReservedNodes();
+        sendIncrement(shardId, INCREMENT_ISOLATED_COUNTER).awaitCount();
+        HeldFrames activations = createNetwork().holdMessages(Activate.class);
+        runCommand(new Command.EndIsolation(PARTITION));
+        activations.waitForFrames(1);
+        List<ReplicaHost> hosts = test.cluster.getShard(destinationShardId).getHosts();
+        hosts.forEach(host -> host.setFsyncHung(true));
+        activations.releaseFrames();
+        test.events.runFor(3_000);
+        requireState(
+                getLeaderStatus(destinationShardId).ranges().owned().stream()
+                        .anyMatch(range -> range.containsHash(HASH)),
+                "the activation was not applied");
+
+        assertEquals(shardId, test.getState().getOwner(HASH).shardId());
+        List.of(4, 5).forEach(nodeId -> test.getNode(nodeId).crashProcess(false));
+        runCommand(new Command.RemoveNode(5));
+        test.events.runFor(TIMEOUT_MS);
+        assertEquals(List.of(), listRemovedNodeIds());
+
+        hosts.forEach(host -> host.getNode().crashProcess(true));
+        hosts.forEach(host -> host.setFsyncHung(false));
+        hosts.forEach(host -> host.getNode().startProcess());
+        List.of(4, 5).forEach(nodeId -> test.getNode(nodeId).startProcess());
+        test.waitForState(state -> state.getOwner(HASH).shardId() == destinationShardId, TIMEOUT_MS);
+        assertEquals(
+                2, sendIncrement(destinationShardId, INCREMENT_ISOLATED_COUNTER).awaitCount());
+    }
+
+    @Test
+    void keepsSpareShardWhileAnOwnerCommitsNothing() {
+        int shardId = isolateOnReservedNodes();
+        endIsolation(shardId);
+        long partitionId = findPartitionId(0);
+        int ownerShardId = test.getState().getOwner(HASH).shardId();
+        test.cluster.getShard(ownerShardId).getHosts().forEach(host -> host.setFsyncHung(true));
+        sendIncrement(
+                ownerShardId, new CounterApplication.Command(partitionId, List.of(new CounterId(partitionId, 0)), ""));
+
+        removeStoppedNodes(RESERVED_NODE_IDS);
+
+        requireState(getLeaderStatus(ownerShardId).progress().commitStalled(), "the owner commits");
+        assertEquals(List.of(), listRemovedNodeIds());
+    }
+
+    @Test
+    void keepsReplicaWhoseRangeArrivedAfterTheCopiesOfAllOtherNodes() {
+        int shardId = isolateOnReservedNodes();
+        endIsolation(shardId);
+        Map<Integer, DiskImage> imagesByNodeId = new TreeMap<>();
+        List.of(0, 1, 2)
+                .forEach(nodeId ->
+                        imagesByNodeId.put(nodeId, test.getNode(nodeId).copyDisk()));
+        requireState(isolatePartition() == shardId, "the spare shard was not reused");
+        sendIncrement(shardId, INCREMENT_ISOLATED_COUNTER).awaitCount();
+        test.waitUntilSettled();
+        test.cluster.getNodes().forEach(node -> node.crashProcess(false));
+        imagesByNodeId.forEach((nodeId, image) -> test.getNode(nodeId).restoreDisk(image));
+        imagesByNodeId.keySet().forEach(nodeId -> test.getNode(nodeId).startProcess());
+        test.events.runFor(RECOVERY_DURATION_MS);
+        // The stopped nodes are the only witnesses of the later commits.
+        imagesByNodeId.keySet().stream()
+                .flatMap(nodeId -> test.getNode(nodeId).getHosts().stream())
+                .forEach(host -> host.deliverInput(replica -> replica.waiveWitnesses(RESERVED_NODE_IDS)));
+        removeStoppedNodes(List.of(3, 5));
+        requireState(test.getState().getShard(shardId).getDataNodeIds().isEmpty(), "the spare shard was not abandoned");
+
+        test.getNode(4).startProcess();
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        assertNotEquals(0, test.getNode(4).getHost(shardId).getFiles().getUsedBytes());
     }
 
     @ParameterizedTest(name = "canOpen={0}")

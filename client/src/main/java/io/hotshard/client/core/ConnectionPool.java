@@ -316,6 +316,8 @@ final class ConnectionPool {
         Directory current = Objects.requireNonNull(directory);
         if (range.shardId() != Frames.NO_SHARD
                 && range.shardId() < current.getShardCount()
+                // An abandoned shard has no replica that could redirect the client again.
+                && !current.getReplicaNodeIds(range.shardId()).isEmpty()
                 && !current.getRangeMap().isAssigned(range)) {
             directory = current.withRange(range);
         }

@@ -20,6 +20,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,23 @@ class RetryTest {
         Completion call = cluster.submitCall(1);
         cluster.advanceMs(FakeCluster.TIMEOUT_MS);
         assertError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void ignoresRedirectToAbandonedShard() {
+        FakeCluster target = new FakeCluster(ClientOptions.DEFAULT, 1);
+        target.directory = new Directory(
+                1, FakeCluster.ADDRESSES, List.of(List.of(0, 1, 2), List.of()), RangeMap.divideEqually(1));
+        ShardRange redirect = new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 1);
+        byte[] refusal = new CallError(
+                        ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "", 0, Frames.NO_NODE, 1, redirect, false)
+                .encodeReply();
+        target.leaderScript = attempt -> target.attempts.size() == 1 ? refusal : attempt.encodeEcho();
+
+        Completion call = target.submitCall(1);
+        target.advanceMs(FakeCluster.TIMEOUT_MS);
+
+        assertNotNull(call.result);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
+import io.hotshard.protocol.ClusterVersions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -137,14 +138,19 @@ final class ReplicaSupervisor {
         if (state.getVersion() <= marker.version() || isAssigned(marker)) {
             return;
         }
-        ShardRecord shard = state.findShard(shardId);
-        if (marker.kind() == MarkerKind.ARBITER
-                || (shard != null && shard.replicas().isAbandonedAsUnused())) {
+        if (marker.kind() == MarkerKind.ARBITER || isProvenUnused(state.findShard(shardId))) {
             // An arbiter has no data, and other shards have committed all ranges of an unused shard.
             deleteReplica(marker);
         } else {
             deleteReplicaIfRemoved(marker);
         }
+    }
+
+    /** A leader of release 0.4.0 also reports uncommitted ranges, which prove nothing. */
+    private boolean isProvenUnused(@Nullable ShardRecord shard) {
+        return shard != null
+                && shard.replicas().isAbandonedAsUnused()
+                && host.getClusterVersion() >= ClusterVersions.V3;
     }
 
     private boolean isAssigned(Marker marker) {

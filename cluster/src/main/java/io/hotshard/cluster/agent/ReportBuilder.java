@@ -107,7 +107,7 @@ final class ReportBuilder {
         }
         List<ShardRange> ranges = status.shardId() == DirectoryShard.SHARD_ID
                 ? List.of()
-                : status.ranges().owned();
+                : status.ranges().listConfirmedRanges();
         long replyCount = status.engine().replyCount();
         Sample sample;
         if (previous == null || previous.report().term() != status.replica().term()) {
@@ -250,14 +250,23 @@ final class ReportBuilder {
                         && followers.stream().allMatch(ReportBuilder::isReady),
                 ranges,
                 refusal != null && refusal.isOrdered() ? refusal.range() : null,
-                Stream.concat(
-                                Stream.of(rangeStatus.outgoing(), rangeStatus.incoming())
-                                        .filter(Objects::nonNull)
-                                        .map(ShardRange::shardId),
-                                status.engine().borrowerShardIds().stream())
+                streamReferencedShardIds(status, rangeStatus, state)
                         .filter(shardId -> isSpare(state.findShard(shardId)))
                         .toList(),
                 load);
+    }
+
+    /** The state of a leader that commits nothing can be lost, so it proves nothing about any shard. */
+    private static Stream<Integer> streamReferencedShardIds(
+            ShardStatus leader, RangeStatus ranges, ClusterState state) {
+        if (leader.progress().commitStalled()) {
+            return state.getDataShards().stream().map(ShardRecord::shardId);
+        }
+        return Stream.concat(
+                Stream.of(ranges.outgoing(), ranges.incoming())
+                        .filter(Objects::nonNull)
+                        .map(ShardRange::shardId),
+                leader.engine().borrowerShardIds().stream());
     }
 
     /** Returns the leader's node, and those of the followers that meet condition. */

@@ -6,7 +6,6 @@ import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
-import java.util.List;
 
 /**
  * Abandons a spare shard that has no leader, and so cannot give up a node that is being removed. The directory's record
@@ -23,8 +22,8 @@ final class SpareShardPolicy implements Policy {
                     && isUnusedByOtherShards(view, plan.getState(), shard.shardId());
             if (unusedTimes.observeCondition(shard.shardId(), canAbandon, view.getTimeMs())
                     >= view.getOptions().repairDelayMs()) {
-                plan.putShard(shard.withReplicas(
-                        shard.replicas().startChange(List.of()).finishChange()));
+                // Nodes that were restored from copies do not know of a later use of the shard.
+                plan.putShard(shard.withReplicas(shard.replicas().abandonSpareShard(!view.isPossiblyRestored())));
             }
         }
     }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param version grows with each change; the shard logs it with its membership, and ignores lower ones
  * @param dataNodeIds the intended replicas with data, the preferred leader first; empty if the shard was abandoned
  * @param leavingNodeIds the former dataNodeIds that may still count, and so keep their replicas until the phase is STABLE
- * @param initialIncarnations the only processes that may initialize the shard, so a node that lost its files never does
+ * @param initialIncarnations the only processes that may initialize the shard, so a node that lost its files never does;
+ *     for an abandoned shard, see {@link #abandonSpareShard}
  * @param demotedNodeIds those of dataNodeIds that do not vote
  * @param arbiterNodeIds the nodes that vote in their place, and store no data
  * @param leavingArbiterNodeIds like leavingNodeIds, for arbiters
@@ -39,6 +40,9 @@ public record ReplicaSet(
     static final Comparator<ReplicaSet> CHANGE_ORDER =
             Comparator.comparingLong(ReplicaSet::version).thenComparing(ReplicaSet::isInitialized);
 
+    /** Takes the place of initialIncarnations, because release 0.4.0 must be able to read the record. */
+    private static final List<Long> UNPROVEN_ABANDONMENT = List.of(0L);
+
     public static ReplicaSet createStable(List<Integer> dataNodeIds) {
         return new ReplicaSet(0, Phase.STABLE, dataNodeIds, List.of(), List.of(), List.of(), List.of(), List.of());
     }
@@ -57,7 +61,14 @@ public record ReplicaSet(
      * SpareShardPolicy does by a change of replicas. A shard whose creation was abandoned has version 0.
      */
     public boolean isAbandonedAsUnused() {
-        return dataNodeIds.isEmpty() && isStable() && version > 0;
+        return dataNodeIds.isEmpty() && isStable() && version > 0 && !initialIncarnations.equals(UNPROVEN_ABANDONMENT);
+    }
+
+    /** Returns the next set, which has no replicas. Unless isProvenUnused, a replica that has a range keeps its files. */
+    public ReplicaSet abandonSpareShard(boolean isProvenUnused) {
+        List<Long> incarnations = isProvenUnused ? List.of() : UNPROVEN_ABANDONMENT;
+        return new ReplicaSet(
+                version + 1, Phase.STABLE, List.of(), List.of(), incarnations, List.of(), List.of(), List.of());
     }
 
     private boolean isInitialized() {

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param reachableNodeIds the replicas that answer the leader, itself included
  * @param readyNodeIds those of them that are verified and caught up
  * @param healthy whether all replicas are ready, none is an arbiter, and no restore is unfinished
+ * @param ownedRanges omits a range until its arrival has committed
  * @param refusedMove the shard's outgoing move, if its destination has refused it
- * @param referencedSpareShardIds the spare shards with which the shard has an unfinished move, or which can hold its rows
+ * @param referencedSpareShardIds the spare shards with which the shard has an unfinished move, or which can hold its
+ *     rows; all of them while it commits nothing
  */
 public record LeaderReport(
         int shardId,

@@ -45,6 +45,9 @@ final class MoveDestination {
     private final ShardLinks links;
     private final RangeCleaner cleaner;
     private @Nullable Incoming incoming;
+    /** The range whose activation has yet to commit. The next move makes no progress before that. */
+    private @Nullable ShardRange uncommittedArrival;
+
     private State state = State.IDLE;
 
     MoveDestination(MoveContext context, RangeCleaner cleaner) {
@@ -61,6 +64,12 @@ final class MoveDestination {
     @Nullable
     ShardRange getRange() {
         return incoming == null ? null : incoming.range();
+    }
+
+    /** Like {@link #getRange}, but a move lasts until its activation has committed, since only its source can repeat that. */
+    @Nullable
+    ShardRange getUnconfirmedRange() {
+        return uncommittedArrival != null ? uncommittedArrival : getRange();
     }
 
     /** Returns the move that is being received from sourceShardId, or NO_MOVE. */
@@ -162,6 +171,8 @@ final class MoveDestination {
                             move.moveId(),
                             context.lastLogIndex().getAsLong(),
                             position));
+            uncommittedArrival = move.range();
+            context.afterCommit().accept(() -> uncommittedArrival = null);
             endMove();
         }
         links.sendAfterCommit(link, new Activated(activate.moveId()));

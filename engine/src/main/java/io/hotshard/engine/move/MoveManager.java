@@ -181,7 +181,7 @@ public final class MoveManager {
         return new RangeStatus(
                 recovering || ownership.isSuspended() ? List.of() : ownership.getOwnedRanges(),
                 source.getRange(),
-                destination.getRange(),
+                destination.getUnconfirmedRange(),
                 source.getRefusal(),
                 !cleaner.isIdle(),
                 recovering,

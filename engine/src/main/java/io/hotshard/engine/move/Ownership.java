@@ -106,7 +106,7 @@ public final class Ownership {
             return routedShardId;
         }
         int successorShardId = localRanges.findShardId(partitionHash);
-        return successorShardId == shardId ? Frames.NO_SHARD : successorShardId;
+        return successorShardId == shardId || isAbandonedShard(successorShardId) ? Frames.NO_SHARD : successorShardId;
     }
 
     /**
@@ -130,7 +130,9 @@ public final class Ownership {
     }
 
     public void followRedirect(ShardRange redirect) {
-        if (redirect.shardId() != Frames.NO_SHARD && !routes.isAssigned(redirect)) {
+        if (redirect.shardId() != Frames.NO_SHARD
+                && !isAbandonedShard(redirect.shardId())
+                && !routes.isAssigned(redirect)) {
             routes = routes.withRange(redirect);
         }
     }

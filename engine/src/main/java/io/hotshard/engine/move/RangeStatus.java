@@ -1,5 +1,7 @@
 package io.hotshard.engine.move;
 
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * will keep it, because it learns of the range only after the source's handoff has committed.
  *
  * @param outgoing the range being given away, with its destination
- * @param incoming the range being received, with its source
+ * @param incoming the range being received, with its source, until its activation has committed; it can be owned already
  * @param refusal the last outgoing move that was refused, unless one has succeeded since
  * @param cleaning whether rows of ranges that the shard does not own are still being deleted
  * @param recovering whether the shard serves nothing, because it has yet to determine its ranges after a recovery
@@ -29,4 +31,17 @@ public record RangeStatus(
         boolean restoring,
         List<Integer> awaitedShardIds,
         List<Integer> conflictingShardIds,
-        List<ShardRange> lostArrivals) {}
+        List<ShardRange> lostArrivals) {
+    /** Returns the owned ranges without one whose activation has yet to commit. */
+    public List<ShardRange> listConfirmedRanges() {
+        if (incoming == null || !incoming.overlapsAny(owned)) {
+            return owned;
+        }
+        RangeMap ranges = RangeMap.UNASSIGNED;
+        for (ShardRange range : owned) {
+            ranges = ranges.withRange(range);
+        }
+        return ranges.withRange(incoming.withShardId(Frames.NO_SHARD))
+                .getRangesOfShard(owned.getFirst().shardId());
+    }
+}

@@ -1,6 +1,7 @@
 package io.hotshard.engine.move;
 
 import io.hotshard.engine.move.MoveTable.Claims;
+import io.hotshard.engine.move.MoveTable.Handoff;
 import io.hotshard.engine.move.MoveTable.Ranges;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ShardRange;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 public final class StoredOwnership {
     private StoredOwnership() {}
 
-    /** Returns whether rows assign any hash to shardId. */
+    /** Returns whether rows assign any hash to shardId, or have a handoff that its destination has not confirmed. */
     public static boolean ownsAnyRange(RowStore rows, int shardId, Directory initialDirectory) {
         Claims claims = MoveTable.readRecord(rows, Claims.class, 0);
         Ranges legacyRanges = MoveTable.readRecord(rows, Ranges.class, 0);
@@ -23,6 +24,7 @@ public final class StoredOwnership {
         } else {
             ranges = initialDirectory.getRangeMap().getRangesOfShard(shardId).stream();
         }
-        return ranges.anyMatch(range -> range.shardId() == shardId);
+        return ranges.anyMatch(range -> range.shardId() == shardId)
+                || MoveTable.readRecord(rows, Handoff.class, 0) != null;
     }
 }
