@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns operators' commands into changes of the cluster state. */
 final class Commands {
@@ -165,9 +166,16 @@ final class Commands {
         } else if (owner.dedicated() && !owner.hasIsolation()) {
             // The partition's return is refused or unfinished. If a running move completes, the shard fetches it again.
             plan.putIsolatingShard(owner.withIsolation(isolation));
-        } else if (!IsolationPolicy.startIsolation(view, plan, List.of(isolation), 0, _ -> true, preferredNodeIds)) {
+        } else if (!IsolationPolicy.startIsolation(
+                view, plan, List.of(keepExpectedRate(isolation, shard)), 0, _ -> true, preferredNodeIds)) {
             throw new InsufficientNodesException("isolating " + partition, view, plan.getState());
         }
+    }
+
+    /** If its move is cancelled, the partition counts with that rate on formerShard again. */
+    private static Isolation keepExpectedRate(Isolation isolation, @Nullable ShardRecord formerShard) {
+        Isolation former = formerShard == null ? null : formerShard.findIsolation(isolation.getHash());
+        return former == null ? isolation : isolation.withCallsPerSecond(former.callsPerSecond());
     }
 
     private static void isolatePartitions(ClusterView view, Plan plan, Command.IsolatePartitions command) {

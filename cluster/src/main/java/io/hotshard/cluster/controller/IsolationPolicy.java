@@ -23,6 +23,7 @@ final class IsolationPolicy implements Policy {
             if (shard.dedicated()) {
                 shard.isolations()
                         .forEach(isolation -> fetchPartition(view, plan, shard.shardId(), isolation.getHash()));
+                shard.isolations().forEach(isolation -> clearFormerRate(plan, shard.shardId(), isolation));
                 returnOtherRanges(view, plan, shard.shardId());
             }
         }
@@ -94,6 +95,16 @@ final class IsolationPolicy implements Policy {
                 && owner.outgoingMove() == null
                 && (!shard.ranges().isEmpty() || view.isVersionKnown(state.getShardVersion(shardId)))) {
             plan.putShard(owner.withOutgoingMove(new ShardRange(hash, hash, shardId)));
+        }
+    }
+
+    /** A partition that leaves a shared shard keeps its rate for as long as its move can be cancelled. */
+    private static void clearFormerRate(Plan plan, int shardId, Isolation isolation) {
+        ShardRecord shard = plan.getState().getShard(shardId);
+        if (!shard.isShared()
+                && isolation.callsPerSecond() > 0
+                && plan.getState().isPartitionPlaced(isolation.getHash())) {
+            plan.putShard(shard.withIsolation(isolation.withCallsPerSecond(0)));
         }
     }
 

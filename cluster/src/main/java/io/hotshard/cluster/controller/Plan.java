@@ -131,14 +131,14 @@ public final class Plan {
 
     /**
      * Takes isolation from a destination with nodeCallsPerSecond that cannot receive the partition. If the partition comes
-     * from a dedicated shard, it stays isolated there.
+     * from a dedicated shard, it stays isolated there, even beside a partition that was to have that shard to itself.
      */
     void cancelIsolationMove(Isolation isolation, long nodeCallsPerSecond) {
         endIsolation(isolation.getHash());
         ShardRecord owner = state.getOwner(isolation.getHash());
-        if (owner.isShared()) {
+        if (owner.hasIsolation()) {
             putShard(owner.withIsolation(isolation));
-        } else if (owner.dedicated() && !owner.hasIsolation()) {
+        } else if (owner.dedicated()) {
             putShard(owner.withIsolations(List.of(isolation), nodeCallsPerSecond));
         }
     }

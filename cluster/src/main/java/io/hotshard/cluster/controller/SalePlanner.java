@@ -5,16 +5,20 @@ import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.PartitionRate;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,12 +145,29 @@ final class SalePlanner {
 
     /** Returns, with isolation added, each shared shard of a sale whose nodes have the capacity, the least loaded first. */
     static Stream<ShardRecord> listDestinations(ClusterState state, Isolation isolation) {
+        return listCandidates(state, isolation).filter(shard -> canCarry(state, shard));
+    }
+
+    private static Stream<ShardRecord> listCandidates(ClusterState state, Isolation isolation) {
         return state.getDataShards().stream()
                 .filter(shard -> shard.isShared() && shard.isIsolatedByOperator())
                 .map(shard -> shard.withIsolation(isolation))
-                .filter(shard -> shard.isolations().size() <= MAX_PARTITIONS_PER_SHARD)
-                .sorted(Comparator.comparingDouble(SaleLoads::computeLoad))
-                .filter(shard -> new SaleLoads(state, shard.shardId()).canCarry(state, shard));
+                .filter(shard -> countPartitions(shard) <= MAX_PARTITIONS_PER_SHARD)
+                .sorted(Comparator.comparingDouble(SaleLoads::computeLoad));
+    }
+
+    /** Includes the partitions that have yet to leave, since their moves can be cancelled. */
+    private static long countPartitions(ShardRecord shard) {
+        return LongStream.concat(
+                        shard.isolations().stream().mapToLong(Isolation::getHash),
+                        shard.ranges().stream().mapToLong(ShardRange::firstHash))
+                .distinct()
+                .count();
+    }
+
+    /** Takes time linear in the size of the cluster, so it must be the last filter. */
+    private static boolean canCarry(ClusterState state, ShardRecord shard) {
+        return new SaleLoads(state, shard.shardId()).canCarry(state, shard);
     }
 
     /** Returns null if too few nodes pass nodeFilter. */
@@ -183,10 +204,12 @@ final class SalePlanner {
             plan.putShard(current.withIsolation(isolation));
             return true;
         }
-        Optional<ShardRecord> destination = listDestinations(plan.getState(), isolation)
+        Optional<ShardRecord> destination = listCandidates(plan.getState(), isolation)
                 .filter(shard -> shard.isolations().size() == 1
                         || SaleLoads.isWithin(SaleLoads.computeLoad(shard), maxShardLoad))
-                .min(Comparator.comparing(shard -> current == null || shard.shardId() != current.shardId()));
+                .sorted(Comparator.comparing(shard -> current == null || shard.shardId() != current.shardId()))
+                .filter(shard -> canCarry(plan.getState(), shard))
+                .findFirst();
         destination.ifPresent(plan::putIsolatingShard);
         return destination.isPresent();
     }
@@ -198,11 +221,19 @@ final class SalePlanner {
             List<List<Isolation>> groups = Stream.<List<Isolation>>generate(ArrayList::new)
                     .limit(groupCount)
                     .toList();
-            descendingIsolations.forEach(isolation -> groups.stream()
-                    .filter(group -> group.size() < MAX_PARTITIONS_PER_SHARD)
-                    .min(Comparator.comparingLong(SalePlanner::sumRates))
-                    .orElseThrow()
-                    .add(isolation));
+            long[] groupRates = new long[groupCount];
+            PriorityQueue<Integer> openIndexes =
+                    new PriorityQueue<>(Comparator.<Integer>comparingLong(index -> groupRates[index])
+                            .thenComparingInt(index -> index));
+            IntStream.range(0, groupCount).forEach(openIndexes::add);
+            for (Isolation isolation : descendingIsolations) {
+                int index = openIndexes.remove();
+                groups.get(index).add(isolation);
+                groupRates[index] += isolation.callsPerSecond();
+                if (groups.get(index).size() < MAX_PARTITIONS_PER_SHARD) {
+                    openIndexes.add(index);
+                }
+            }
             if (groups.stream().allMatch(group -> group.size() == 1 || sumRates(group) <= maxCallsPerSecond)) {
                 return groups.stream()
                         .sorted(Comparator.comparingLong(SalePlanner::sumRates).reversed())

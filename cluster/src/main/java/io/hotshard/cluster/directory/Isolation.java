@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  *
  * @param partition such as event:42
  * @param automatic whether the controller decided it, and so ends it when the partition has cooled
- * @param callsPerSecond the expected peak, or 0 if the partition has its shard to itself
+ * @param callsPerSecond the expected peak, or 0 once the partition is on a shard that is not shared
  */
 public record Isolation(String partition, boolean automatic, long callsPerSecond) {
     private static final Pattern LEADING_ZEROS = Pattern.compile("(?<=:)-0*(?=0$)|(?<=:|:-)0+(?=[0-9])");

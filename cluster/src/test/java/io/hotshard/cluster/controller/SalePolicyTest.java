@@ -237,6 +237,46 @@ final class SalePolicyTest {
         assertEquals(2, model.state.getShard(shardId).isolations().size());
     }
 
+    @ParameterizedTest(name = "isAbandoned={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsIsolationBesidePartitionThatHasBecomeExclusive(boolean isAbandoned) {
+        PolicyModel model = createSharedShard(2);
+        int shardId = listSharedShards(model).getFirst().shardId();
+        model.refusesMoves = !isAbandoned;
+
+        List.of("event:0", "event:1").forEach(partition -> model.applyCommand(new Command.Isolate(partition)));
+        List<Integer> newNodeIds = model.state.getShard(shardId + 1).getDataNodeIds();
+        model.isDisconnected = nodeIds -> isAbandoned && nodeIds.equals(newNodeIds);
+        model.runFor(60);
+
+        assertEquals(2, model.state.getShard(shardId).isolations().size());
+    }
+
+    @Test
+    void keepsExpectedRateAfterRefusedIsolationWithoutRate() {
+        PolicyModel model = createSharedShard(2);
+        model.refusesMoves = true;
+
+        model.applyCommand(new Command.Isolate("event:0"));
+        model.runFor(20);
+
+        assertEquals(2_000, getOwner(model, "event:0").sumExpectedCallsPerSecond());
+    }
+
+    @Test
+    void reservesCapacityForPartitionThatHasYetToLeave() {
+        PolicyModel model = createSharedShard(SalePlanner.MAX_PARTITIONS_PER_SHARD);
+        model.refusesMoves = true;
+
+        model.applyCommand(new Command.Isolate("event:0"));
+        isolate(model, List.of(new PartitionRate("event:99", 1_000)));
+        int shardId = getOwner(model, "event:0").shardId();
+
+        assertEquals(
+                SalePlanner.MAX_PARTITIONS_PER_SHARD - 1,
+                model.state.getShard(shardId).isolations().size());
+    }
+
     @Test
     void separatesDatesOfOneShardThatExceedTheirRates() {
         PolicyModel model = createCluster(9, 9);
@@ -366,6 +406,18 @@ final class SalePolicyTest {
 
     private static void isolate(PolicyModel model, List<PartitionRate> rates) {
         model.applyCommand(new Command.IsolatePartitions(rates, 0, false, false));
+    }
+
+    private static PolicyModel createSharedShard(int partitionCount) {
+        PolicyModel model = createCluster(9, 9);
+        isolate(
+                model,
+                IntStream.range(0, partitionCount)
+                        .mapToObj(id -> new PartitionRate("event:" + id, 1_000))
+                        .toList());
+        model.runFor(10);
+        assertEquals(1, listSharedShards(model).size());
+        return model;
     }
 
     private static PolicyModel createTour() {

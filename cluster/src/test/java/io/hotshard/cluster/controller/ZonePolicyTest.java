@@ -193,6 +193,19 @@ final class ZonePolicyTest {
     }
 
     @Test
+    void keepsThreeDirectoryReplicasWhileTheFifthNodeIsDown() {
+        PolicyModel model = createModel("abca", "");
+
+        model.deadNodeIds.add(4);
+        model.applyCommand(new Command.AddNode(createNode(4, 'b', false)));
+        model.runFor(120);
+
+        assertEquals(
+                3,
+                model.state.getShard(DirectoryShard.SHARD_ID).getDataNodeIds().size());
+    }
+
+    @Test
     void keepsThreeDirectoryReplicasWhileTheNodeThatFiveNeedIsDown() {
         PolicyModel model = createModel("abc", "");
         List.of(3, 4).forEach(nodeId -> model.applyCommand(new Command.AddNode(createNode(nodeId, 'a', false))));
