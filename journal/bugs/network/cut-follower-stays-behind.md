@@ -26,7 +26,7 @@ The second [stood without a transfer](../operations/takeover-loses-under-load.md
 **Limits**, from reading the code:
 - A follower that requests no pre-votes is not noticed: one with an empty disk, or one that still receives the leader's frames.
 - A replica requests no takeover during its backoff, even for another cut.
-- With five replicas, nothing happens while one is down.
+- With five replicas, the takeover [takes longer](slow-reaction-to-cut-links.md) while one is down.
 
 **Tests.** `ImpairedLinkTest`: `replicatesToFollowerThatReachesOnlyTheOtherFollower`, `replicatesToFollowerThatRestartsDuringCut`,
 `toleratesCrashOfFormerLeaderAfterCutUnderLoad` and `backsOffWhileLinkIsCutAndThenRestoresPreferredLeader` fail without the fix.

@@ -10,7 +10,7 @@ Its timer also kept running, so it counted as lost as soon as it was selected ag
 
 **Fix.** For 180 repair delays, such a node comes last for that shard, even before the spread over zones. The timer ends with the replica.
 
-**Limits.** Each unreachable node still takes 5 minutes, because a replica that is loading does not answer either. A new controller
+**Limits.** A node that is selected [again](slow-reaction-to-cut-links.md) still takes 5 minutes, because a replica that is loading does not answer either. A new controller
 forgets the order. A new shard whose nodes cannot elect a leader is abandoned, and a repeated `isolate` can select them again.
 
 **Test.** `UnreachableLearnerTest`.

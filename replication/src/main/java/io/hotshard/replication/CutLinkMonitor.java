@@ -12,6 +12,7 @@ import java.util.Set;
 /**
  * Decides when a follower replaces a live leader whose link to another voter is cut. That voter keeps requesting
  * pre-votes. The follower then requests pre-votes itself, and a transfer if every voter responds and one has no leader.
+ * Among five or more voters, it finally does so without one response, since it then reaches as many as the leader can.
  * Without a transfer, the leader would keep appending, and voters with longer logs would refuse this follower.
  * A replica that has lost its data cannot stand, so it reports its missing leader with pre-vote requests that cannot succeed.
  */
@@ -24,6 +25,11 @@ final class CutLinkMonitor {
 
     /** A voter whose links have just recovered can receive one probe before the leader's next heartbeat. */
     private static final int MIN_SUCCESSFUL_PROBE_COUNT = 5;
+
+    /** Exceeds the stagger of five ranks, so that a follower which reaches all members takes over first. */
+    private static final int MIN_PARTIAL_PROBE_COUNT = 30;
+
+    private static final int MIN_VOTER_COUNT_FOR_PARTIAL_PROBE = 5;
 
     /** Every replica that has had a leader refuses a request of this term, without any effect on its own election. */
     private static final long REPORT_TERM = 0;
@@ -40,6 +46,8 @@ final class CutLinkMonitor {
     private long probeEndNs = Long.MIN_VALUE;
     private boolean hasGrantedPreVote;
     private int successfulProbeCount;
+    private boolean hasProbePartlySucceeded;
+    private int partialProbeCount;
     private long takeoverRequestTerm = -1;
     private long backoffNs;
     private long backoffEndNs = Long.MIN_VALUE;
@@ -83,6 +91,7 @@ final class CutLinkMonitor {
             firstRequestNs = nowNs;
             probeEndNs = Long.MIN_VALUE;
             successfulProbeCount = 0;
+            partialProbeCount = 0;
             reportingNodeIds.clear();
         }
         lastRequestNs = nowNs;
@@ -106,7 +115,12 @@ final class CutLinkMonitor {
         respondedNodeIds.add(senderNodeId);
         // A replica without data refuses every pre-vote, so its recent report stands for the grant.
         hasGrantedPreVote |= reportingNodeIds.remove(senderNodeId) || response.granted();
-        if (hasProbeSucceeded() && ++successfulProbeCount >= MIN_SUCCESSFUL_PROBE_COUNT && canTakeOver(follower)) {
+        boolean isDue = hasProbeSucceeded() && ++successfulProbeCount >= MIN_SUCCESSFUL_PROBE_COUNT;
+        if (!hasProbePartlySucceeded && lacksAtMostOneResponse(follower)) {
+            hasProbePartlySucceeded = true;
+            isDue |= ++partialProbeCount >= MIN_PARTIAL_PROBE_COUNT;
+        }
+        if (isDue && canTakeOver(follower)) {
             takeoverRequestTerm = term;
             context.sendMessage(follower.getLeaderNodeId(), new TakeoverRequest(context.createHeader()));
         }
@@ -133,7 +147,21 @@ final class CutLinkMonitor {
         return hasGrantedPreVote && respondedNodeIds.containsAll(listPeerNodeIds());
     }
 
+    private boolean lacksAtMostOneResponse(Follower follower) {
+        return hasGrantedPreVote
+                && context.membership.getConfiguration().voterNodeIds().size() >= MIN_VOTER_COUNT_FOR_PARTIAL_PROBE
+                && respondedNodeIds.contains(follower.getLeaderNodeId())
+                && listPeerNodeIds().stream()
+                                .filter(nodeId -> !respondedNodeIds.contains(nodeId))
+                                .count()
+                        <= 1;
+    }
+
     private void startProbe() {
+        if (!hasProbePartlySucceeded) {
+            partialProbeCount = 0;
+        }
+        hasProbePartlySucceeded = false;
         if (!hasProbeSucceeded()) {
             successfulProbeCount = 0;
         }

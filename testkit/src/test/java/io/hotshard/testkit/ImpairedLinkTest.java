@@ -66,6 +66,29 @@ final class ImpairedLinkTest {
     }
 
     @Test
+    void replicatesToCutFollowerWhileAnotherOfFiveIsDown() {
+        ShardOptions options = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
+        try (SimulatedCluster fiveNodes =
+                new SimulatedCluster(1, new CounterApplication(), new ClusterOptions(5, 1, 5, 1, 0.2, 0.2, options))) {
+            fiveNodes.waitUntilHealthy(Scenario.TIMEOUT_MS);
+            fiveNodes.runFor(Scenario.TIMEOUT_MS);
+            ReplicaHost leader = fiveNodes.getShard(0).findLeader();
+            List<ReplicaHost> followers = fiveNodes.getShard(0).getHosts().stream()
+                    .filter(host -> host != leader)
+                    .toList();
+            long rowCount = followers.getFirst().findStatus().rowCount();
+            followers.getLast().getNode().crashProcess(false);
+            cutLink(fiveNodes, leader, followers.getFirst());
+
+            fiveNodes.getRequests().executeRequest(INCREMENT, createCommand(60, 0));
+            fiveNodes.runFor(30_000);
+
+            long addedRowCount = followers.getFirst().findStatus().rowCount() - rowCount;
+            assertTrue(addedRowCount >= 60, "the follower has addedRowCount=" + addedRowCount);
+        }
+    }
+
+    @Test
     void backsOffWhileLinkIsCutAndThenRestoresPreferredLeader() {
         ReplicaHost preferredLeader = shard.findLeader();
         long term = shard.getTerm();
@@ -174,6 +197,10 @@ final class ImpairedLinkTest {
     }
 
     private void cutLink(ReplicaHost host, ReplicaHost otherHost) {
+        cutLink(cluster, host, otherHost);
+    }
+
+    private static void cutLink(SimulatedCluster cluster, ReplicaHost host, ReplicaHost otherHost) {
         cluster.getNetwork()
                 .blockLink(host.getNode().getEndpoint(), otherHost.getNode().getEndpoint());
         cluster.getNetwork()

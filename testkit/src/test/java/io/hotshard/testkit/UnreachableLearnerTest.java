@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,7 +21,7 @@ final class UnreachableLearnerTest {
     private static final long HASH = Isolation.hashPartition(PARTITION);
     private static final int REPAIR_DELAY_MS = 20_000;
 
-    /** Each unreachable learner is replaced after 15 repair delays. */
+    /** An unreachable learner is replaced after at most 15 repair delays. */
     private static final int TIMEOUT_MS = 3 * 15 * REPAIR_DELAY_MS;
 
     @AutoClose
@@ -41,6 +42,22 @@ final class UnreachableLearnerTest {
         test.cluster.runFor(15_000);
 
         assertTrue(node.getHost(0).findStatus().replica().verified(), "the emptied follower is unverified");
+    }
+
+    @Test
+    void replacesLearnerThatHasNeverAnsweredAfterOneRepairDelay() {
+        test = new ControlledCluster(8, 0);
+        test.waitUntilSettled();
+        List<Integer> initialNodeIds = test.getState().getShard(0).getDataNodeIds();
+        test.getNode(initialNodeIds.getLast()).destroyMachine();
+        test.waitForState(state -> !state.getShard(0).getDataNodeIds().contains(initialNodeIds.getLast()), TIMEOUT_MS);
+        int learnerNodeId = test.getState().getShard(0).getDataNodeIds().getLast();
+        cutLink(initialNodeIds.getFirst(), learnerNodeId);
+
+        test.events.runFor(REPAIR_DELAY_MS - 1_000);
+        assertTrue(test.getState().getShard(0).getDataNodeIds().contains(learnerNodeId));
+        test.events.runFor(REPAIR_DELAY_MS / 2);
+        assertFalse(test.getState().getShard(0).getDataNodeIds().contains(learnerNodeId));
     }
 
     @Test
@@ -96,7 +113,8 @@ final class UnreachableLearnerTest {
                     nodeIds.equals(test.getState().getShard(shard.shardId()).getDataNodeIds()) ? 0 : 1;
         }
 
-        assertEquals(3, changeCount);
+        // The repair starts, both nodes get one repair delay, and each further attempt gets 15.
+        assertEquals(5, changeCount);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class RepairPolicy implements Policy {
     /** A replica on a live node may be loading, so it gets this many repair delays to answer its leader. */
     private static final int STUCK_REPLICA_DELAY_FACTOR = 15;
 
+    /** An added replica has nothing to load, but its creation does not get faster with a shorter repair delay. */
+    private static final long MIN_ADDED_REPLICA_TIMEOUT_MS = 20_000;
+
     private static final int MIN_CONCURRENT_REPAIRS = 3;
     private static final int NODES_PER_ADDITIONAL_REPAIR = 100;
 
@@ -30,12 +34,18 @@ final class RepairPolicy implements Policy {
     private final Stopwatches<Integer> changeTimes = new Stopwatches<>();
     private final ArbiterPlanner arbiters = new ArbiterPlanner();
 
+    /** The replicas that were added under this controller, and have yet to answer their leaders. */
+    private final Set<ReplicaId> addedReplicas = new HashSet<>();
+
+    private ClusterState previousState = ClusterState.EMPTY;
+
     /** The nodes of a zone return seconds apart, so the last ones get a whole repair delay after the first. */
     private long outageEndMs = Long.MIN_VALUE;
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         unreachableTimes.removeKeys(replica -> !isDataReplica(plan.getState(), replica));
+        observeAddedReplicas(view, plan.getState());
 
         if (isOutage(view, plan.getState())) {
             outageEndMs = view.getTimeMs() + view.getOptions().repairDelayMs();
@@ -174,6 +184,31 @@ final class RepairPolicy implements Policy {
         return shard != null && shard.getDataNodeIds().contains(replica.nodeId());
     }
 
+    private void observeAddedReplicas(ClusterView view, ClusterState state) {
+        for (ShardRecord shard : state.getShards()) {
+            ShardRecord previous = previousState.findShard(shard.shardId());
+            if (previous != null && !previous.replicas().equals(shard.replicas())) {
+                shard.getDataNodeIds().stream()
+                        .filter(nodeId -> !previous.replicas().getNodeIds().contains(nodeId))
+                        .forEach(nodeId -> addedReplicas.add(new ReplicaId(shard.shardId(), nodeId)));
+            }
+        }
+        previousState = state;
+        addedReplicas.removeIf(replica -> {
+            LeaderReport leader = view.findLeader(replica.shardId());
+            return !isDataReplica(state, replica)
+                    || state.getShard(replica.shardId()).replicas().isStable()
+                    || (leader != null && leader.reachableNodeIds().contains(replica.nodeId()));
+        });
+    }
+
+    private long computeAnswerTimeoutMs(ReplicaId replica, long repairDelayMs) {
+        long loadingTimeoutMs = STUCK_REPLICA_DELAY_FACTOR * repairDelayMs;
+        return addedReplicas.contains(replica)
+                ? Math.clamp(MIN_ADDED_REPLICA_TIMEOUT_MS, repairDelayMs, loadingTimeoutMs)
+                : loadingTimeoutMs;
+    }
+
     /** A replica is lost only if its leader agrees, so a fault of the control tree alone moves nothing. */
     private List<Integer> findLostReplicas(ClusterView view, ShardRecord shard) {
         LeaderReport leader = view.findLeader(shard.shardId());
@@ -181,10 +216,10 @@ final class RepairPolicy implements Policy {
         List<Integer> lostNodeIds = new ArrayList<>();
         for (int nodeId : shard.getDataNodeIds()) {
             boolean unreachable = leader != null && !leader.reachableNodeIds().contains(nodeId);
-            long unreachableMs = unreachableTimes.observeCondition(
-                    new ReplicaId(shard.shardId(), nodeId), unreachable, view.getTimeMs());
+            ReplicaId replica = new ReplicaId(shard.shardId(), nodeId);
+            long unreachableMs = unreachableTimes.observeCondition(replica, unreachable, view.getTimeMs());
             if ((unreachable && view.getUnresponsiveDurationMs(nodeId) >= delayMs)
-                    || unreachableMs >= STUCK_REPLICA_DELAY_FACTOR * delayMs) {
+                    || unreachableMs >= computeAnswerTimeoutMs(replica, delayMs)) {
                 lostNodeIds.add(nodeId);
                 if (view.isLive(nodeId)) {
                     view.recordUnreachableReplica(shard.shardId(), nodeId);
