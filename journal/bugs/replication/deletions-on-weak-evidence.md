@@ -7,7 +7,7 @@
 | The replicas of an abandoned shard deleted themselves without any check, since `RemovalCheck` accepted an empty list of successors | A replica whose rows assign it a range refuses. Others first copy their unapplied entries. | `CopyDestructionTest.refusesRemovalWithoutSuccessorsWhileItOwnsARange`, `KeptSuffixTest.keepsSuffixBeforeRemovalWithoutSuccessors` |
 | A directory that had lost versions could abandon a shard with data, since `ProgressPolicy` trusted the phase `INITIAL` | Until the nodes' caches are merged, it needs the proof of `SpareShardPolicy`: other leaders own all hashes | `DirectoryValidityTest.abandonsInitialShardOfOutdatedDirectoryOnlyIfOtherShardsOwnAllHashes` |
 | Any successor's answer to a vote request confirmed a removal, even if it lacked the removed replica's commits | The notice must reach the replica's commit point | `KeptSuffixTest.ignoresRemovalNoticeOfReplicaThatLacksItsCommits` |
-| `forceVerification` emptied a log without its checkpoint, which can have the only copy of the last commits | It copies the entries first | `KeptSuffixTest.keepsLogWithoutCheckpointBeforeForcedVerificationEmptiesIt` |
+| `forceVerification` emptied a log without its checkpoint, which can have the only copy of the last commits | It copies the entries first | `KeptSuffixTest.keepsLogWithoutCheckpointBeforeItIsDestroyed` |
 | A removed replica that could not open was deleted with entries that a recovery had lost | The leader does not confirm it, so the files stay until the replica opens and copies them | `KeptSuffixTest.confirmsNoRemovalOfClosedReplicaAfterRecovery` |
 | A header names only the latest timeline, which hid an earlier one that had resumed without the receiver | The leader marks such frames with `Recipient.OUTDATED_REPLICA` | `KeptSuffixTest.keepsSuffixIfLaterTimelineHidesTheOneThatWaivedIt` |
 

@@ -147,10 +147,22 @@ public final class Directory {
         return rangeMap;
     }
 
-    /** Returns this version with one range corrected, as a redirect reported it. */
-    public Directory withRange(ShardRange range) {
-        return new Directory(
-                version, nodeAddresses, replicaNodeIdsByShard, rangeMap.withRange(range), relayCandidates, zones);
+    /** Returns this version with the ranges that redirects have corrected. */
+    public Directory withRangeMap(RangeMap newRangeMap) {
+        return new Directory(version, nodeAddresses, replicaNodeIdsByShard, newRangeMap, relayCandidates, zones);
+    }
+
+    /**
+     * Returns routes, corrected by a redirect of senderShardId. A newer directory can overtake that redirect, so it changes only
+     * the routes to its sender. It never leads to an abandoned shard, which could not redirect again.
+     */
+    public RangeMap applyRedirect(RangeMap routes, int senderShardId, ShardRange redirect) {
+        int shardId = redirect.shardId();
+        boolean isIgnored = shardId == Frames.NO_SHARD
+                || shardId == senderShardId
+                || routes.isAssigned(redirect)
+                || (shardId < getShardCount() && getReplicaNodeIds(shardId).isEmpty());
+        return isIgnored ? routes : routes.withReassignedRange(senderShardId, redirect);
     }
 
     public byte[] encodeFrame() {

@@ -96,6 +96,19 @@ public final class RangeMap {
         return new RangeMap(ranges);
     }
 
+    /** Returns this map with newRange laid over only those hashes that it assigns to formerShardId. */
+    public RangeMap withReassignedRange(int formerShardId, ShardRange newRange) {
+        RangeMap result = this;
+        for (ShardRange range : getRangesOfShard(formerShardId)) {
+            long firstHash = Math.max(range.firstHash(), newRange.firstHash());
+            long lastHash = Math.min(range.lastHash(), newRange.lastHash());
+            if (firstHash <= lastHash) {
+                result = result.withRange(new ShardRange(firstHash, lastHash, newRange.shardId()));
+            }
+        }
+        return result;
+    }
+
     private int findIndex(long partitionHash) {
         int bucket = (int) ((partitionHash - Long.MIN_VALUE) >>> bucketShift);
         return findIndexFrom(firstIndexesByBucket[bucket], partitionHash);

@@ -45,12 +45,20 @@ final class RemovalCheck {
         return context.log.getLastIndex() == 0 && context.getCommitPoint().index() == 0;
     }
 
-    /** Returns whether the applied state shows all commits that this replica knows, and all later entries have a durable copy. */
+    /**
+     * Returns whether the applied state shows all commits that this replica knows, and all later entries have a durable copy.
+     * Without its checkpoint, the replica has only its log, which no leader of an abandoned shard will complete.
+     */
     private boolean keepUnappliedEntries() {
+        if (context.hasLogGap()) {
+            return keepEntriesAfter(context.log.getStartPosition().index());
+        }
         long commitIndex = context.applier.getCommitIndex();
-        return !context.hasLogGap()
-                && context.applier.getAppliedPosition().index() == commitIndex
-                && (context.log.getLastIndex() <= commitIndex || context.log.keepSuffix(commitIndex + 1));
+        return context.applier.getAppliedPosition().index() == commitIndex && keepEntriesAfter(commitIndex);
+    }
+
+    private boolean keepEntriesAfter(long index) {
+        return context.log.getLastIndex() <= index || context.log.keepSuffix(index + 1);
     }
 
     /** A replica that lacks its checkpoint can have lost the configuration that names it. */

@@ -233,8 +233,9 @@ final class KeptSuffixTest {
         assertEquals(1, listKeptFiles().size());
     }
 
-    @Test
-    void keepsLogWithoutCheckpointBeforeForcedVerificationEmptiesIt() throws IOException {
+    @ParameterizedTest(name = "isShardAbandoned={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsLogWithoutCheckpointBeforeItIsDestroyed(boolean isShardAbandoned) throws IOException {
         cluster.commitBatches(40);
         TestNode leader = cluster.waitForLeader();
         leader.writeCheckpoint();
@@ -248,10 +249,14 @@ final class KeptSuffixTest {
         String expectedName = "abandoned-log-%d-%d-%d"
                 .formatted(leader.log.getTerm(leader.log.getLastIndex()), startIndex + 1, leader.log.getLastIndex());
 
-        leader.runInput(leader.replica::forceVerification);
-        cluster.runForMs(100);
+        if (isShardAbandoned) {
+            cluster.waitUntil(3_000, () -> leader.replica.checkRemoval(List.of()));
+        } else {
+            leader.runInput(leader.replica::forceVerification);
+            cluster.runForMs(100);
+            assertEquals(0, leader.log.getLastIndex());
+        }
 
-        assertEquals(0, leader.log.getLastIndex());
         assertEquals(List.of(expectedName), LogListing.readFrom(leader.files).listAbandonedSuffixNames());
     }
 

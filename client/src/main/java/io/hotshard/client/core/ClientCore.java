@@ -374,7 +374,7 @@ public final class ClientCore {
         call.refusalCount++;
         ShardRoute route = routes.getRoute(call);
         if (error.redirect() != null) {
-            pool.followRedirect(error.redirect());
+            pool.followRedirect(call.shardId, error.redirect());
             scheduleRetry(call, error, call.refusalCount - MAX_REDIRECTS_PER_MOVE, nowNs);
         } else if (error.code() == ErrorCode.UNAVAILABLE && error.leaderNodeId() != node.getNodeId()) {
             boolean stale = isDirectoryStale(error);
@@ -463,6 +463,10 @@ public final class ClientCore {
     }
 
     private void failUnansweredCall(PendingCall<?> call) {
+        ShardRoute route = routes.findRoute(call.shardId);
+        if (route != null && !route.hasAnswerAfter(call.submittedNs)) {
+            pool.discardRedirects(call.shardId);
+        }
         releaseFailedCall(call).reportError(ErrorCode.TIMEOUT, "shard " + call.shardId + " did not answer in time");
     }
 
@@ -502,6 +506,7 @@ public final class ClientCore {
             // A timeout below a second ends the wait before the leader is overdue. If the shard answers, it is
             // overloaded, and directory requests would add to the load.
             if (!route.hasAnswerAfter(call.submittedNs)) {
+                pool.discardRedirects(call.shardId);
                 pool.refreshDirectory(nowNs);
             }
             message = "no leader of shard " + call.shardId + " accepted the call in time"

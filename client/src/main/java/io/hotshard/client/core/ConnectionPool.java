@@ -9,6 +9,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.protocol.NodeZones;
+import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
@@ -80,6 +81,9 @@ final class ConnectionPool {
     private final Queue<NodeConnection> queuedNodes = new ArrayDeque<>();
 
     private @Nullable Directory directory;
+    /** The ranges of directory before any redirect. */
+    private RangeMap publishedRanges = RangeMap.UNASSIGNED;
+
     private List<Integer> seedNodeIds;
     private List<Integer> contactNodeIds;
     private int localNodeId = Frames.NO_NODE;
@@ -288,6 +292,7 @@ final class ConnectionPool {
                 formerAddressesByNodeId.put(nodeId, getAddress(nodeId));
             }
             directory = candidate;
+            publishedRanges = candidate.getRangeMap();
             updateContactNodes();
             handler.handleDirectory(candidate);
         }
@@ -312,14 +317,34 @@ final class ConnectionPool {
     }
 
     /** Corrects the directory until its next version, so that a move completes while the directory shard is down. */
-    void followRedirect(ShardRange range) {
+    void followRedirect(int senderShardId, ShardRange range) {
         Directory current = Objects.requireNonNull(directory);
-        if (range.shardId() != Frames.NO_SHARD
-                && range.shardId() < current.getShardCount()
-                // An abandoned shard has no replica that could redirect the client again.
-                && !current.getReplicaNodeIds(range.shardId()).isEmpty()
-                && !current.getRangeMap().isAssigned(range)) {
-            directory = current.withRange(range);
+        if (range.shardId() < current.getShardCount()) {
+            setRoutes(current, current.applyRedirect(current.getRangeMap(), senderShardId, range));
+        }
+    }
+
+    /** Forgets the redirects to shardId, which does not answer and so cannot correct an outdated one. */
+    void discardRedirects(int shardId) {
+        Directory current = Objects.requireNonNull(directory);
+        RangeMap routes = current.getRangeMap();
+        if (routes.equals(publishedRanges)) {
+            return;
+        }
+        List<ShardRange> redirectedRanges = routes.getRangesOfShard(shardId).stream()
+                .filter(range -> !publishedRanges.isAssigned(range))
+                .toList();
+        for (ShardRange published : publishedRanges.getRanges()) {
+            if (published.overlapsAny(redirectedRanges)) {
+                routes = routes.withReassignedRange(shardId, published);
+            }
+        }
+        setRoutes(current, routes);
+    }
+
+    private void setRoutes(Directory current, RangeMap routes) {
+        if (!routes.equals(current.getRangeMap())) {
+            directory = current.withRangeMap(routes);
         }
     }
 

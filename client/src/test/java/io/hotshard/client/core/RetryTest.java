@@ -21,6 +21,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -59,16 +60,69 @@ class RetryTest {
         FakeCluster target = new FakeCluster(ClientOptions.DEFAULT, 1);
         target.directory = new Directory(
                 1, FakeCluster.ADDRESSES, List.of(List.of(0, 1, 2), List.of()), RangeMap.divideEqually(1));
-        ShardRange redirect = new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 1);
-        byte[] refusal = new CallError(
-                        ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "", 0, Frames.NO_NODE, 1, redirect, false)
-                .encodeReply();
-        target.leaderScript = attempt -> target.attempts.size() == 1 ? refusal : attempt.encodeEcho();
+        target.leaderScript = attempt -> target.attempts.size() == 1 ? encodeRedirect(1) : attempt.encodeEcho();
 
         Completion call = target.submitCall(1);
         target.advanceMs(FakeCluster.TIMEOUT_MS);
 
         assertNotNull(call.result);
+    }
+
+    @Test
+    void ignoresRedirectThatANewerDirectoryHasOvertaken() {
+        FakeCluster target = startClusterWithFailedShard();
+        Completion call = target.submitCall(1);
+        target.advanceMs(10);
+        target.directory = createThreeShardDirectory(2, 2);
+        target.connections.get(0).sendToClient(target.directory.encodeFrame());
+        target.advanceMs(1);
+
+        target.attempts.get(0).sendReply(encodeRedirect(1));
+        target.advanceMs(FakeCluster.TIMEOUT_MS);
+
+        assertNotNull(call.result);
+    }
+
+    @Test
+    void returnsToTheDirectoryIfTheShardOfARedirectDoesNotAnswer() {
+        FakeCluster target = startClusterWithFailedShard();
+        target.submitCall(1);
+        target.advanceMs(10);
+        target.attempts.get(0).sendReply(encodeRedirect(1));
+        target.advanceMs(2 * FakeCluster.TIMEOUT_MS);
+
+        Completion call = target.submitCall(1);
+        target.advanceMs(FakeCluster.TIMEOUT_MS);
+
+        assertNotNull(call.result);
+    }
+
+    /** Shard 0 has all hashes. Neither the first attempt nor any to shard 1 gets a reply. */
+    private static FakeCluster startClusterWithFailedShard() {
+        FakeCluster target = new FakeCluster(ClientOptions.DEFAULT, 1);
+        target.directory = createThreeShardDirectory(1, 0);
+        target.leaderScript = attempt -> target.attempts.size() == 1 ? null : attempt.encodeEcho();
+        var receiver = target.callReceiver;
+        target.callReceiver = (connection, frame) -> {
+            if (Frames.getShardId(frame) != 1) {
+                receiver.accept(connection, frame);
+            }
+        };
+        return target;
+    }
+
+    private static Directory createThreeShardDirectory(long version, int ownerShardId) {
+        return new Directory(
+                version,
+                FakeCluster.ADDRESSES,
+                Collections.nCopies(3, List.of(0, 1, 2)),
+                new RangeMap(List.of(new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, ownerShardId))));
+    }
+
+    private static byte[] encodeRedirect(int shardId) {
+        ShardRange redirect = new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, shardId);
+        return new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "", 0, Frames.NO_NODE, 1, redirect, false)
+                .encodeReply();
     }
 
     @Test

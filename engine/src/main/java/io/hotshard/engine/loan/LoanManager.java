@@ -571,7 +571,7 @@ public final class LoanManager {
     }
 
     private void handleRedirect(ShardLink link, LoanMessage.Redirect redirect) {
-        ownership.followRedirect(redirect.range());
+        ownership.followRedirect(link.getShardId(), redirect.range());
         Reservation reservation;
         while ((reservation = borrower.findRedirectedCall(link, redirect)) != null) {
             waitForRoute(reservation);

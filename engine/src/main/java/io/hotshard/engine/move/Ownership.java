@@ -129,11 +129,12 @@ public final class Ownership {
         routes = directory.getRangeMap();
     }
 
-    public void followRedirect(ShardRange redirect) {
-        if (redirect.shardId() != Frames.NO_SHARD
-                && !isAbandonedShard(redirect.shardId())
-                && !routes.isAssigned(redirect)) {
-            routes = routes.withRange(redirect);
+    public void followRedirect(int senderShardId, ShardRange redirect) {
+        routes = directory.applyRedirect(routes, senderShardId, redirect);
+        // While the directory assigns a departed range to this shard, the sender is asked as its successor.
+        if (localRanges.getRangesOfShard(senderShardId).stream()
+                .anyMatch(range -> range.overlapsAny(List.of(redirect)))) {
+            routes = directory.applyRedirect(routes, shardId, redirect);
         }
     }
 
