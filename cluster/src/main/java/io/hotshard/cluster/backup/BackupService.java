@@ -87,12 +87,12 @@ public final class BackupService {
             log.retainEntriesAfter(Long.MAX_VALUE);
             return Long.MAX_VALUE;
         }
+        closeSessions(_ -> store.isLoadingRows(), "the replica is loading its leader's checkpoint");
         while (!requests.isEmpty()) {
             PendingRequest request = requests.removeFirst();
             handleRequest(request.message(), request.onReply(), nowNs);
         }
         closeSessions(lease -> lease.expiryNs() <= nowNs, "the session has timed out");
-        closeSessions(_ -> store.isLoadingRows(), "the replica is loading its leader's checkpoint");
         boolean canProgress = false;
         long retainedIndex = Long.MAX_VALUE;
         for (Lease lease : leasesBySessionId.values()) {
@@ -131,7 +131,7 @@ public final class BackupService {
 
     private BackupMessage describeLoad() {
         ReplicaStatus status = replica.getStatus();
-        return status.verified() && status.leaderNodeId() != Frames.NO_NODE
+        return status.verified() && status.leaderNodeId() != Frames.NO_NODE && !store.isLoadingRows()
                 ? new ReplicaLoad(status.role() == ReplicaStatus.Role.LEADER, threadLoad.getAsLong())
                 : new Refusal("the replica has no leader, or has yet to catch up");
     }
