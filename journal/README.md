@@ -229,6 +229,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A restored cut needed more row memory than its cluster had](bugs/backup/restore-splits-full-pages.md)
 - [A repeated restore waited for an abandoned shard](bugs/backup/restore-waits-for-abandoned-shard.md)
 - [Restored results were expired after `settings set`](bugs/backup/restored-results-expire.md)
+- [A backup's request failed a replica that was loading a checkpoint](bugs/backup/session-on-loading-replica.md)
 - [A sliced restore left a new shard unavailable](bugs/backup/sliced-restore-leaves-shard-loading.md)
 - [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
 - [A worker that could not reach one shard kept its standby waiting](bugs/backup/stalled-archive-worker-blocks-standby.md)
@@ -255,6 +256,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [HTTP batches held memory without a limit](bugs/clients/http-memory.md)
 - [A cold front end charged its JSON parsing to the application](bugs/clients/json-parsing-counts-as-cpu-time.md)
 - [Large calls to an unavailable shard delayed a TypeScript client's other calls](bugs/clients/large-typescript-calls-delay-small-ones.md)
+- [A late redirect pinned a route to a failed shard](bugs/clients/late-redirect-pins-route.md)
 - [Timeouts under overload made every client request the directory](bugs/clients/timeouts-request-directory.md)
 - [A half-close over TLS dropped the response](bugs/clients/tls-half-close.md)
 - [Commands and clients kept the nodes of their start](bugs/clients/tools-keep-initial-nodes.md)
@@ -308,6 +310,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A new controller regarded a running node as dead](bugs/controller/missing-node-report.md)
 - [A move did not end while request IDs were looked up on disk](bugs/controller/move-behind-lookups.md)
 - [`prepare-stop` never replaced an idle shard's replica on a failing disk](bugs/controller/prepare-stop-ignores-failing-disk.md)
+- [A refused move ended an isolation beside an exclusive partition](bugs/controller/refused-move-beside-exclusive-partition.md)
 - [A refused move ended an operator's isolation](bugs/controller/refused-move-ends-isolation.md)
 - [`status` asked for running nodes to come back](bugs/controller/status-needs-running-nodes.md)
 - [A node that had not started made the directory depend on one zone](bugs/controller/unstarted-node-grows-directory.md)
@@ -369,6 +372,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A blocked reader counted as a wait for a large page](bugs/feed/blocked-reader-times-out-large-page.md)
 - [The feed split and reordered transactions on borrowed rows](bugs/feed/borrowed-rows-split-and-reorder-transactions.md)
 - [The feed reported one write twice](bugs/feed/cached-row-repeats-a-put.md)
+- [The first of two concurrent reads of a TypeScript watch never settled](bugs/feed/concurrent-next-never-settles.md)
 - [Kafka tasks beyond the limit of streams never delivered](bugs/feed/consumers-wait-for-a-stream-for-ever.md)
 - [A cursor needed access to a table that the consumer omitted](bugs/feed/cursor-needs-token-for-omitted-table.md)
 - [A stream that was cut looked complete](bugs/feed/cut-stream-looks-complete.md)
@@ -376,9 +380,12 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The Java feed skipped a page after an `Error` in its decoding](bugs/feed/error-in-decoding-skips-a-page.md)
 - [The order-sync example did not confirm an order that it first saw refunded](bugs/feed/example-skips-refunded-order.md)
 - [`--exit-when-idle` ended before an acknowledged change](bugs/feed/exit-before-an-acknowledged-change.md)
+- [A handoff ended the fence of other partitions, whose changes then arrived twice](bugs/feed/handoff-ends-fence-of-other-partitions.md)
 - [With JsonConverter, a deletion was no tombstone](bugs/feed/kafka-deletion-is-no-tombstone.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
+- [A rollback and another upgrade of the Kafka plugin lost tombstones](bugs/feed/kafka-plugin-rollback-loses-tombstones.md)
 - [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)
+- [Kafka slices waited silently for slice 0 after an upgrade](bugs/feed/kafka-slices-wait-after-upgrade.md)
 - [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
 - [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
 - [A lent row of another table stopped the feed](bugs/feed/loan-of-other-table-stops-the-feed.md)
@@ -390,13 +397,18 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A node that had missed a deploy ended a feed of a new table](bugs/feed/outdated-node-refuses-a-new-table.md)
 - [An owner's failure within a large commit stopped all shards' changes](bugs/feed/owner-failure-in-large-commit-stops-other-shards.md)
 - [Withheld changes expired if their owner was down before it pinned them](bugs/feed/owner-outage-expires-withheld-changes.md)
+- [A pause after an owner's restart let withheld changes expire](bugs/feed/pause-after-opening-expires-withheld-changes.md)
 - [A paused consumer could report lost history without proof](bugs/feed/paused-consumer-reports-lost-history.md)
 - [The feed read suspended and partly restored shards](bugs/feed/reads-shards-that-serve-nothing.md)
+- [Suspicions about the feed that were refuted or already fixed](bugs/feed/refuted-leads.md)
+- [A table that a rollback had removed stopped its cursors](bugs/feed/removed-table-stops-a-cursor.md)
+- [Repeated outages kept a large commit from arriving](bugs/feed/repeated-outages-starve-a-large-commit.md)
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
 - [A shard's outage ended the HTTP streams of healthy shards](bugs/feed/shard-outage-ends-streams.md)
-- [A simulated feed did not reach its end](bugs/feed/simulated-feed-does-not-end.md)
+- [A feed repeated the page before a move's activation forever](bugs/feed/simulated-feed-does-not-end.md)
 - [The snapshot of an always lent partition was read and discarded repeatedly](bugs/feed/snapshot-of-always-lent-partition-stalls.md)
 - [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
+- [Stopped nodes ended streams, and a partition into halves did not](bugs/feed/stopped-nodes-count-as-a-partition.md)
 - [An HTTP stream stayed open without a shard that its node could not reach](bugs/feed/stream-omits-unreachable-shard.md)
 - [The start of a TypeScript feed failed after a brief refusal](bugs/feed/typescript-feed-start-times-out.md)
 - [The TypeScript feed never used an unlisted node](bugs/feed/typescript-feed-stays-on-listed-nodes.md)
@@ -459,6 +471,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A swallowed OutOfMemoryError lost acknowledged transactions](bugs/memory/swallowed-out-of-memory-error.md)
 - [HTTP requests held more than they were charged](bugs/memory/uncharged-http-requests.md)
 - [One large deletion ended every leader](bugs/memory/undo-log-exhausts-heap.md)
+- [Unread pages of the change feed ignored the limit of unsent replies](bugs/memory/unread-feed-pages.md)
 - [Unread replies of many connections exceed a node's memory](bugs/memory/unread-replies-exceed-node-memory.md)
 - [A waiting call kept its decoded arguments and its version](bugs/memory/waiting-call-keeps-arguments.md)
 - [Watches exhausted the heap](bugs/memory/watches-exhaust-heap.md)
@@ -490,6 +503,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A slow link or disk caused elections and transfers without end](bugs/network/slow-link-causes-elections.md)
 - [On a slow link, the Java client completed no call](bugs/network/slow-link-livelock.md)
 - [Slow peers made frames for healthy peers drop](bugs/network/slow-peers-fill-send-pool.md)
+- [Repairs and takeovers waited too long beside cut links](bugs/network/slow-reaction-to-cut-links.md)
 - [A repair alternated between two nodes that its leader could not reach](bugs/network/unreachable-learners-alternate.md)
 - [Unsent frames had no limit for the node](bugs/network/unsent-peer-frames.md)
 
@@ -557,6 +571,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Recovery
 
 - [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
+- [The abandonment of a spare shard lost a partition](bugs/recovery/abandonment-before-committed-activation.md)
 - [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
 - [`recover` omitted lost transaction IDs after fast clocks](bugs/recovery/fast-clocks-hide-lost-ids.md)
 - [`recover` reported an intact range as lost](bugs/recovery/intact-range-reported-as-lost.md)
@@ -575,6 +590,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Replication
 
+- [A replica without its checkpoint outlived its abandoned shard](bugs/replication/abandoned-replica-without-checkpoint.md)
 - [An arbiter that had opened on a full disk refused its checkpoint for ever](bugs/replication/arbiter-refuses-checkpoint.md)
 - [Replicas of one node loaded large entries all at once](bugs/replication/catch-up-of-large-entries.md)
 - [A hot shard went to a cold replica, or returned to its old leader during the sale](bugs/replication/cold-or-returning-leader.md)
