@@ -47,6 +47,15 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
         }
     }
 
+    @Override
+    public void replaceObject(String name, byte[] content) throws IOException {
+        try {
+            client.putObject(request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(content));
+        } catch (SdkException | UncheckedIOException e) {
+            throw createError("replace object=" + name, e);
+        }
+    }
+
     /** A server that detects corruption aborts the response or fails the request, as it also does during an outage. */
     @Override
     public byte @Nullable [] readObject(String name, int offset, int maxLength) throws IOException {

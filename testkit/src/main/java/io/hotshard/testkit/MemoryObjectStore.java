@@ -24,6 +24,11 @@ record MemoryObjectStore(NavigableMap<String, byte[]> objectsByName) implements 
     }
 
     @Override
+    public void replaceObject(String name, byte[] content) {
+        objectsByName.put(name, content);
+    }
+
+    @Override
     public byte @Nullable [] readObject(String name, int offset, int maxLength) {
         byte[] content = objectsByName.get(name);
         return content == null

@@ -12,6 +12,8 @@ import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.protocol.Slice;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -49,6 +51,28 @@ final class ArchivePauseTest {
         assertEquals(Set.of(), readPausedNames(timeBeforeMs));
         assertEquals(PAUSED_NAMES, readPausedNames(pausedTimeMs));
         assertEquals(Set.of(), readPausedNames(timeAfterMs));
+    }
+
+    @Test
+    void restoresPausesThatBeginAndEndWhileNoWorkerRuns() throws IOException {
+        try (ArchiveWorker worker = startWorker()) {
+            archiveForSeconds(worker);
+        }
+        List<Set<String>> states = List.of(PAUSED_NAMES, Set.of(), PAUSED_NAMES, Set.of());
+        List<Long> timesMs = new ArrayList<>();
+        for (Set<String> names : states) {
+            storePausedNames(names);
+            test.cluster.runFor(2_000);
+            timesMs.add(test.cluster.getEvents().getWallTimeMs());
+            test.cluster.runFor(2_000);
+        }
+        try (ArchiveWorker worker = startWorker()) {
+            archiveForSeconds(worker);
+        }
+
+        for (int index = 0; index < states.size(); index++) {
+            assertEquals(states.get(index), readPausedNames(timesMs.get(index)), "index=" + index);
+        }
     }
 
     @Test

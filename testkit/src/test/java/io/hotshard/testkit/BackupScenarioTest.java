@@ -11,7 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.GetLoad;
 import io.hotshard.cluster.backup.BackupMessage.OpenSession;
@@ -28,6 +30,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -65,6 +68,42 @@ final class BackupScenarioTest {
             scenario.runForRoundTrip();
         }));
         assertEquals(Map.of(homeCounter, 1L, ownerCounter, 1L), counts);
+    }
+
+    /** The uncommitted entries of a deposed leader can give its copy a higher index than its successor's barrier. */
+    @Test
+    void includesTheTermOfABarrierWhoseIndexTheCopyHasPassed() throws IOException {
+        AtomicBoolean hasElected = new AtomicBoolean();
+        BackupEnvironment environment = MethodWrapper.wrapMethod(
+                BackupEnvironment.class,
+                new ScriptedCommand(scenario.cluster, Interceptor.NONE),
+                "sendRequest",
+                (arguments, call) -> {
+                    if ((int) arguments[1] != HOME || !(arguments[2] instanceof GetBarrier)) {
+                        return call.call();
+                    }
+                    if (!hasElected.getAndSet(true)) {
+                        SimulatedNode node = scenario.getLeader(HOME).getNode();
+                        node.crashProcess(false);
+                        node.startProcess();
+                        scenario.cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+                        scenario.sendCall(INCREMENT, HOME, homeCounter).awaitResult();
+                    }
+                    Object reply = call.call();
+                    return reply instanceof Barrier barrier
+                            ? new Barrier(
+                                    0, barrier.claims(), barrier.idOriginMs(), barrier.position(), barrier.timeMs())
+                            : reply;
+                });
+
+        SimulatedBackup backup =
+                SimulatedBackup.takeBackup(environment, ScriptedCommand.OPTIONS, new SplittableRandom(1));
+
+        assertEquals(
+                List.of(1L),
+                backup.exportTable(CounterApplication.COUNTERS).stream()
+                        .map(Counter::count)
+                        .toList());
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.hotshard.cluster.backup.PauseAttachment;
 import io.hotshard.cluster.backup.ShardImage;
 import io.hotshard.cluster.backup.TaskRunner;
 import io.hotshard.engine.batch.BatchCounters;
+import io.hotshard.engine.batch.PauseRow;
 import io.hotshard.engine.loan.LoanSettlement;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.HistoryPosition;
@@ -18,8 +19,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * A consistent cut of the archived logs. Unlike a backup of a cluster, it cannot extend a log, whose later entries may be
@@ -76,7 +79,7 @@ public final class ArchiveCut implements AutoCloseable {
                     .max()
                     .orElse(0);
             Map<String, Attachment> attachments = new TreeMap<>(extraAttachments);
-            attachments.put(PauseAttachment.NAME, PauseAttachment.createAttachment(view.listPausedFunctions(timeMs)));
+            attachments.put(PauseAttachment.NAME, PauseAttachment.createAttachment(listPausedFunctions(shards)));
             for (ArchivedFile file : view.findApplication(version, timeMs).files()) {
                 attachments.put(file.attachmentName(), () -> objects.readContent(file.objectName()));
             }
@@ -99,6 +102,20 @@ public final class ArchiveCut implements AutoCloseable {
     @Override
     public void close() {
         windowsByShardId.values().forEach(LogWindow::close);
+    }
+
+    /** The shards log every pause from cluster version 3 on. Before, only the workers' readings of the directory have them. */
+    private Set<String> listPausedFunctions(List<BackupPublisher.CutShard> shards) {
+        List<PauseRow> pauses = shards.stream()
+                .map(shard -> PauseRow.readRow(shard.image().getSystemRows()))
+                .toList();
+        long revision = pauses.stream().mapToLong(PauseRow::revision).max().orElse(0);
+        return revision == 0
+                ? view.listPausedFunctions(timeMs)
+                : pauses.stream()
+                        .filter(pause -> pause.revision() == revision)
+                        .flatMap(pause -> pause.functionNames().stream())
+                        .collect(Collectors.toSet());
     }
 
     private void shortenLogs() throws IOException {

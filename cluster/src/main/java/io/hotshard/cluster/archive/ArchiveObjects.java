@@ -92,13 +92,12 @@ record ArchiveObjects(ObjectStore store, String clusterId) {
         }
     }
 
-    /** name must determine bytes, so an object with other content is damaged. */
+    /** name must determine bytes, so an object with other content is damaged. An unreadable one can be intact, and never disappears. */
     void replaceContent(String name, byte[] bytes) throws IOException {
         try {
             writeContent(name, bytes, ClusterVersions.V1);
         } catch (DamagedObjectException _) {
-            store.deleteObject(name);
-            writeContent(name, bytes, ClusterVersions.V1);
+            store.replaceObject(name, encodeBlock(name, Content.class, new Content(bytes)));
         }
     }
 

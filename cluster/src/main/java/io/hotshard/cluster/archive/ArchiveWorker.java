@@ -85,6 +85,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
     private final SliceUseReader otherSlices;
+    private final RestorableEndTracker restorableEnd;
     private final StreamWriter writer;
     private final ApplicationArchiver applications;
     private final ApplicationPrefetcher prefetcher;
@@ -129,6 +130,7 @@ public final class ArchiveWorker implements AutoCloseable {
         abandonments = new AbandonmentChecker(catalog);
         backfills = new Backfills(catalog);
         otherSlices = new SliceUseReader(archive, options.slice(), catalog);
+        restorableEnd = new RestorableEndTracker(archive, options, damage, resources.logEnvironment());
         applications = new ApplicationArchiver(stream, catalog, damage, writer, resources);
         prefetcher = new ApplicationPrefetcher(resources.application());
         if (head != null) {
@@ -160,10 +162,12 @@ public final class ArchiveWorker implements AutoCloseable {
         planLostShards();
         boolean isBehind = fetchEntries();
         ApplicationPrefetcher.Prefetch prefetch = prefetcher.getPrefetch();
-        bases.listRequests().stream()
-                .filter(request -> tailsByShardId.containsKey(request.shardId())
-                        || prefetch.requests().contains(request))
-                .forEach(this::acceptBase);
+        for (BaseCopier.Request request : bases.listRequests()) {
+            if (tailsByShardId.containsKey(request.shardId())
+                    || prefetch.requests().contains(request)) {
+                acceptBase(request);
+            }
+        }
         prefetcher.setFirstBaseRequests(bases.listRequests().stream()
                 .filter(request -> !tailsByShardId.containsKey(request.shardId()))
                 .collect(Collectors.toSet()));
@@ -235,6 +239,7 @@ public final class ArchiveWorker implements AutoCloseable {
                 ShardPart part = head.checkpoint().getPart(chain.shardId(), chain.chainId());
                 ChainTail tail = createTail(part, head.checkpoint().readSystemRows(part));
                 if (chain.end() == null) {
+                    catalog.recordFirstTerm(chain.shardId(), tail.readFirstTerm());
                     tailsByShardId.put(chain.shardId(), tail);
                 } else {
                     backfills.addTail(tail);
@@ -583,12 +588,16 @@ public final class ArchiveWorker implements AutoCloseable {
     }
 
     /** A base starts a chain, or joins one that has reached it in the same history. */
-    private void acceptBase(BaseCopier.Request request) {
+    private void acceptBase(BaseCopier.Request request) throws StalledWorkerException {
         int shardId = request.shardId();
         BaseCopy.Result result = bases.findResult(shardId);
         ChainTail tail = tailsByShardId.get(shardId);
         if (result == null || (tail != null && (tail.getEndReason() != null || tail.getIndex() < result.index()))) {
             return;
+        }
+        if (!catalog.recordFirstTerm(shardId, result.firstTerm())) {
+            throw new StalledWorkerException("the cluster was created again with the archive's clusterId, and shardId="
+                    + shardId + " has none of the archived history; use a new archive");
         }
         bases.endRequest(shardId);
         catalog.recordLastBaseObjects(result.lastObjectNames());
@@ -710,12 +719,15 @@ public final class ArchiveWorker implements AutoCloseable {
         }
     }
 
-    /** The retention period ends at the slice's last restorable time, so neither an outage nor one wrong clock shortens it. */
+    /** The retention period ends at the slice's time or before it, so neither an outage nor one wrong clock shortens it. */
     private void pruneCatalog(CatalogEditor editor, long minPendingSequence) {
         long endMs = computeArchivedTimeMs();
-        if (endMs > options.retentionMs()) {
-            RetentionPeriod period = new RetentionPeriod(
-                    endMs - options.retentionMs(), streamArchivedTimesMs().min().orElse(endMs), options.retentionMs());
+        long retentionMs = options.retentionMs();
+        if (endMs > retentionMs) {
+            long shardEndMs =
+                    restorableEnd.limitPeriodEnd(streamArchivedTimesMs().min().orElse(endMs), retentionMs);
+            RetentionPeriod period =
+                    new RetentionPeriod(Math.min(endMs, shardEndMs) - retentionMs, shardEndMs, retentionMs);
             editor.pruneChains(period, resources.wallTimeMs().getAsLong(), minPendingSequence, damage);
         }
     }

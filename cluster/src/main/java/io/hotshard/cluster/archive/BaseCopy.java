@@ -26,6 +26,7 @@ final class BaseCopy {
             List<String> lastObjectNames,
             long index,
             HistoryPosition position,
+            HistoryPosition firstTerm,
             long timeMs,
             byte[] systemRows,
             Barrier barrier) {}
@@ -98,7 +99,14 @@ final class BaseCopy {
                 .flatMap(output -> output.findLastObjectName().stream())
                 .toList();
         return new Result(
-                files, lastObjectNames, image.getIndex(), position, timeMs, SystemBatch.encodeRows(rows), barrier);
+                files,
+                lastObjectNames,
+                image.getIndex(),
+                position,
+                StoredHistory.readFirstTerm(rows),
+                timeMs,
+                SystemBatch.encodeRows(rows),
+                barrier);
     }
 
     void closeCopy() {

@@ -7,6 +7,8 @@ import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.EndedAbandonment;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import io.hotshard.cluster.archive.StreamCatalog.SparePeriod;
+import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.replication.Terms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,10 +33,12 @@ final class CatalogEditor {
     private final List<EndedAbandonment> endedAbandonments;
     private final List<SparePeriod> sparePeriods;
     private long firstSequence;
+    private @Nullable HistoryPosition firstTerm;
 
     CatalogEditor(StreamCatalog catalog) {
         initialShardCount = catalog.initialShardCount();
         firstSequence = catalog.firstSequence();
+        firstTerm = catalog.firstTerm();
         chains = new ArrayList<>(catalog.chains());
         firstUseMsByShardId = mergeMoments(catalog.firstUses().stream());
         abandonedMsByShardId = mergeMoments(catalog.abandonments().stream());
@@ -67,7 +71,20 @@ final class CatalogEditor {
                 List.copyOf(lastBaseObjectNames),
                 List.copyOf(endedAbandonments),
                 List.copyOf(sparePeriods),
-                spareVersions);
+                spareVersions,
+                firstTerm);
+    }
+
+    /**
+     * Returns false if term, the first of shardId, is that of another cluster. Only shard 0 certainly precedes every copy of
+     * the cluster's disks, and only a recovery can give it another first term.
+     */
+    boolean recordFirstTerm(int shardId, HistoryPosition term) {
+        if (shardId != 0 || term.equals(HistoryPosition.NONE) || Terms.getRecoveryEpoch(term.term()) > 0) {
+            return true;
+        }
+        firstTerm = Objects.requireNonNullElse(firstTerm, term);
+        return firstTerm.isInSameTerm(term);
     }
 
     void recordLastBaseObjects(List<String> names) {

@@ -138,6 +138,10 @@ final class ChainTail implements AutoCloseable {
         return LoanSettlement.listBorrowerShardIds(systemRows);
     }
 
+    HistoryPosition readFirstTerm() {
+        return StoredHistory.readFirstTerm(systemRows);
+    }
+
     long readPauseRevision() {
         return CatalogFloor.readFloor(systemRows, new ByteWriter()).pauseRevision();
     }

@@ -24,6 +24,9 @@ public interface ObjectStore {
     /** Creates the object atomically and durably. Returns false, having changed nothing, if it exists. */
     boolean createObject(String name, byte[] content) throws IOException;
 
+    /** Creates or overwrites the object atomically and durably. Only for a name that determines its content. */
+    void replaceObject(String name, byte[] content) throws IOException;
+
     /** Returns the bytes from offset on, which are fewer than maxLength only at the end. Returns null if it is absent. */
     byte @Nullable [] readObject(String name, int offset, int maxLength) throws IOException;
 

@@ -2,6 +2,7 @@ package io.hotshard.cluster.archive;
 
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.engine.move.Claim;
+import io.hotshard.protocol.HistoryPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedAbandonments those that are no longer in abandonments, since the ID can be used again; likewise empty
  * @param sparePeriods those in which the worker could not read the shard, oldest first; likewise empty
  * @param spareVersions the directory versions of the valid {@link SpareShardProof}s of the open chains; likewise empty
+ * @param firstTerm that of shard 0, which tells the cluster from another with its ID; likewise null, as in other slices
  */
 record StreamCatalog(
         int initialShardCount,
@@ -33,7 +35,8 @@ record StreamCatalog(
         List<String> lastBaseObjectNames,
         List<EndedAbandonment> endedAbandonments,
         List<SparePeriod> sparePeriods,
-        List<SpareVersion> spareVersions) {
+        List<SpareVersion> spareVersions,
+        @Nullable HistoryPosition firstTerm) {
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
@@ -53,7 +56,8 @@ record StreamCatalog(
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     record Moment(long key, long timeMs) {}

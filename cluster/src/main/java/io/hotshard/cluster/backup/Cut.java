@@ -51,10 +51,7 @@ final class Cut {
         if (barriersByShardId.size() < copies.size()) {
             return false;
         }
-        environment.runTasks(
-                copies,
-                copy -> copy.copyLogUntil(
-                        () -> copy.getImage().getIndex() >= getBarrier(copy).commitIndex()));
+        environment.runTasks(copies, copy -> copy.copyLogUntil(() -> includesBarrier(copy)));
         while (copies.stream().allMatch(copy -> copy.getFailure() == null)) {
             dependenciesByShardId = collectDependencies();
             if (copies.stream().allMatch(this::includesDependency)) {
@@ -87,6 +84,13 @@ final class Cut {
                             latest.merge(shardId, position, BinaryOperator.maxBy(POSITION_ORDER)));
         }
         return latest;
+    }
+
+    /** The scan of a deposed leader can have uncommitted entries beyond the barrier's index. */
+    private boolean includesBarrier(ShardCopy copy) {
+        Barrier barrier = getBarrier(copy);
+        return copy.getImage().getIndex() >= barrier.commitIndex()
+                && copy.getImage().includesPosition(barrier.position());
     }
 
     private boolean includesDependency(ShardCopy copy) {

@@ -24,6 +24,11 @@ final class CountingStore implements ObjectStore, TaskRunner {
     }
 
     @Override
+    public void replaceObject(String name, byte[] content) {
+        contentsByName.put(name, content);
+    }
+
+    @Override
     public byte[] readObject(String name, int offset, int maxLength) {
         byte[] content = contentsByName.get(name);
         int length = Math.min(maxLength, content.length - offset);

@@ -8,12 +8,10 @@ import io.hotshard.storage.rows.RowStore;
 public record CatalogFloor(long version, long pauseRevision) {
     public static final CatalogFloor INITIAL = new CatalogFloor(0, 0);
 
-    /** The value of {@link MetadataRows#PAUSE_KEY}. Nodes give their catalogs a positive revision from cluster version 3 on. */
-    record PauseRow(long revision) {}
-
     public static CatalogFloor readFloor(RowStore rows, ByteWriter scratch) {
-        PauseRow row = MetadataRows.readRecord(rows, MetadataRows.PAUSE_KEY, PauseRow.class);
-        return new CatalogFloor(ShardMetadata.readCatalogVersion(rows, scratch), row == null ? 0 : row.revision());
+        return new CatalogFloor(
+                ShardMetadata.readCatalogVersion(rows, scratch),
+                PauseRow.readRow(rows).revision());
     }
 
     public boolean admitsCatalog(Catalog catalog) {

@@ -3,7 +3,6 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.batch.CatalogFloor.PauseRow;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.results.ResultStore;
@@ -38,6 +37,9 @@ public final class ShardMetadata {
     /** That of the leader's catalog. */
     private long pauseRevision;
 
+    private PauseRow pause;
+    private PauseRow loggedPause;
+
     private long loggedTimeMs;
     private long loggedFloorMs;
     private boolean loggingRequired;
@@ -59,6 +61,8 @@ public final class ShardMetadata {
         catalogFloor = CatalogFloor.readFloor(rows, encoded);
         loggedCatalogFloor = catalogFloor;
         pauseRevision = catalogFloor.pauseRevision();
+        pause = PauseRow.readRow(rows);
+        loggedPause = pause;
         time = new ShardTime(loggedTimeMs, maxClockTimeMs);
         expiry = new RequestExpiry(rows, results, time, loggedFloorMs, isNewShard, clusterCreationTimeMs, retentionMs);
         inheritedBounds = new InheritedBounds(rows, time, expiry);
@@ -138,12 +142,14 @@ public final class ShardMetadata {
         return lineage;
     }
 
-    /** Records the leader's catalog, and logs its version, pause revision and schemas unless it must not execute. */
+    /** Records the leader's catalog, and logs its version, pause and schemas unless it must not execute. */
     public void updateCatalog(Catalog catalog) {
         lineage.setCatalogLineage(catalog.getLineage());
         pauseRevision = catalog.getPause().revision();
         if (!isCatalogStale(catalog.getVersion())) {
             raiseCatalogFloor(new CatalogFloor(catalog.getVersion(), pauseRevision));
+            pause = PauseRow.createRow(catalog.getPause());
+            loggingRequired |= !pause.equals(loggedPause);
             lineage.mergeLineage(catalog.getLineage());
         }
     }
@@ -169,7 +175,9 @@ public final class ShardMetadata {
 
     /** Returns whether a deploy or a pause needs a batch of its own, since its command waits also for an idle shard. */
     boolean isCatalogLoggingDue() {
-        return loggingRequired && !catalogFloor.equals(loggedCatalogFloor) && canAllocateIds();
+        return loggingRequired
+                && !(catalogFloor.equals(loggedCatalogFloor) && pause.equals(loggedPause))
+                && canAllocateIds();
     }
 
     /**
@@ -412,9 +420,9 @@ public final class ShardMetadata {
         inheritedBounds.writeChanges(effects);
         ids.writeChanges(effects);
         lineage.writeChanges(effects);
-        if (catalogFloor.pauseRevision() != loggedCatalogFloor.pauseRevision()) {
-            PauseRow row = new PauseRow(catalogFloor.pauseRevision());
-            MetadataRows.writeRecord(effects, MetadataRows.PAUSE_KEY, PauseRow.class, row);
+        if (!pause.equals(loggedPause)) {
+            MetadataRows.writeRecord(effects, MetadataRows.PAUSE_KEY, PauseRow.class, pause);
+            loggedPause = pause;
         }
         loggedCatalogFloor = catalogFloor;
         loggedTimeMs = time.getTimeMs();

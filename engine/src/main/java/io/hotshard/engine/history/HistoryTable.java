@@ -99,16 +99,19 @@ final class HistoryTable {
 
     /** Returns the ends of the earlier terms, oldest first. */
     List<HistoryPosition> listTermEnds() {
+        return listTermEnds(effects.getRows());
+    }
+
+    static List<HistoryPosition> listTermEnds(RowStore rows) {
         List<HistoryPosition> termEnds = new ArrayList<>();
         int kindOrdinal = RowKind.TERM_END.ordinal();
-        effects.getRows()
-                .scanPartition(
-                        SystemTables.PARTITION_HASH,
-                        SystemTables.HISTORY,
-                        kindOrdinal,
-                        0,
-                        (_, _, ordinal, _, value, length) -> ordinal == kindOrdinal
-                                && termEnds.add(HistoryPosition.decode(new ByteReader(value, 0, length))));
+        rows.scanPartition(
+                SystemTables.PARTITION_HASH,
+                SystemTables.HISTORY,
+                kindOrdinal,
+                0,
+                (_, _, ordinal, _, value, length) -> ordinal == kindOrdinal
+                        && termEnds.add(HistoryPosition.decode(new ByteReader(value, 0, length))));
         return termEnds;
     }
 

@@ -9,6 +9,7 @@ import io.hotshard.engine.history.HistoryTable.LoggedCheck;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,12 @@ public final class StoredHistory {
         return termStart.equals(HistoryPosition.NONE)
                 ? termStart
                 : termStart.withLastId(ShardMetadata.readLastId(rows));
+    }
+
+    /** Returns a position in the first term that has logged a batch, or NONE. */
+    public static HistoryPosition readFirstTerm(RowStore rows) {
+        List<HistoryPosition> termEnds = HistoryTable.listTermEnds(rows);
+        return termEnds.isEmpty() ? readPosition(rows) : termEnds.getFirst();
     }
 
     /** Returns whether the log that has produced rows has passed through position. */

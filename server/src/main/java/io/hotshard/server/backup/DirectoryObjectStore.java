@@ -17,6 +17,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,15 @@ public final class DirectoryObjectStore implements ObjectStore {
     /** Unlike a rename, a link fails if its name exists. */
     @Override
     public boolean createObject(String name, byte[] content) throws IOException {
+        return writeObject(name, content, false);
+    }
+
+    @Override
+    public void replaceObject(String name, byte[] content) throws IOException {
+        writeObject(name, content, true);
+    }
+
+    private boolean writeObject(String name, byte[] content, boolean replacesObject) throws IOException {
         if (!hasCreatedObject.getAndSet(true)) {
             deleteStaleTemporaryFiles();
         }
@@ -64,7 +74,11 @@ public final class DirectoryObjectStore implements ObjectStore {
         try (FileChannel channel = PrivateFiles.openFile(temporaryFile)) {
             Channels.newOutputStream(channel).write(content);
             channel.force(false);
-            Files.createLink(file, temporaryFile);
+            if (replacesObject) {
+                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                Files.createLink(file, temporaryFile);
+            }
             return true;
         } catch (FileAlreadyExistsException _) {
             return false;

@@ -54,6 +54,14 @@ public final class TimeoutObjectStore implements ObjectStore {
     }
 
     @Override
+    public void replaceObject(String name, byte[] content) throws IOException {
+        runRequest("replace object=" + name, content.length, () -> {
+            store.replaceObject(name, content);
+            return name;
+        });
+    }
+
+    @Override
     public byte @Nullable [] readObject(String name, int offset, int maxLength) throws IOException {
         int sizeBytes = maxLength == Integer.MAX_VALUE ? TYPICAL_OBJECT_BYTES : maxLength;
         return runRequest(
