@@ -79,8 +79,15 @@ groups:
         annotations:
           { summary: "A consumer has stopped reading the change feed. Restart it before its cursor expires." }
       - alert: HotshardArchiveBehind
-        # The limit allows for the interval between scrapes. A shard whose archive was stopped alerts for a day.
-        expr: time() - (max by (shard) (max_over_time(hotshard_archive_timestamp_seconds[1d])) > 0) > 60
+        # The limit allows for the interval between scrapes. After a day without a time, the alert continues itself
+        # while its shard exists.
+        expr: |
+          time() - (max by (shard) (max_over_time(hotshard_archive_timestamp_seconds[1d])) > 0) > 60
+          or (
+            max by (shard) (max_over_time(ALERTS{alertname="HotshardArchiveBehind"}[1h]))
+            and on (shard) max_over_time(hotshard_leader[1h])
+            unless on (shard) max_over_time(hotshard_archive_timestamp_seconds[1d]) > 0
+          )
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The archive of shard {{ $labels.shard }} is over 60 s behind. Check its worker." }

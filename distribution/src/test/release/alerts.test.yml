@@ -51,3 +51,15 @@ tests:
       - { series: 'hotshard_leader{shard="1"}', values: 1x130 }
       - { series: hotshard_shards, values: 2x130 }
     promql_expr_test: *critical
+  - name: a dead archive worker stays critical beyond a day, unless the shard is gone
+    interval: 1m
+    input_series:
+      - { series: 'hotshard_leader{shard="0"}', values: 1x1700 }
+      - { series: 'hotshard_leader{shard="1"}', values: 1x3 stale }
+      - { series: 'hotshard_archive_timestamp_seconds{shard="0"}', values: 0+60x3 0x1600 96300+60x95 }
+      - { series: 'hotshard_archive_timestamp_seconds{shard="1"}', values: 0+60x3 stale }
+    promql_expr_test:
+      - expr: 'count by (shard) (ALERTS{alertstate="firing"})'
+        eval_time: 26h
+        exp_samples: [{ labels: '{shard="0"}', value: 1 }]
+      - { expr: ALERTS, eval_time: 27h, exp_samples: [] }

@@ -8,8 +8,11 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -20,11 +23,15 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects of one bucket whose keys start with prefix. The server must support If-None-Match. */
 record S3ObjectStore(S3Client client, Location location, String bucket, String prefix) implements ObjectStore {
+    private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     /** Each attempt includes the SDK's retries. */
     private static final int MAX_READ_ATTEMPT_COUNT = 2;
+
+    /** For the transient failures that the SDK does not retry. */
+    private static final int MAX_ATTEMPT_COUNT = 4;
 
     @Override
     public Location getLocation() {
@@ -34,9 +41,12 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
     @Override
     public boolean createObject(String name, byte[] content) throws IOException {
         try {
-            client.putObject(
-                    request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
-                    RequestBody.fromBytes(content));
+            // A concurrent request for the same key can cause a conflict.
+            retryRequest(
+                    failure -> hasStatus(failure, CONFLICT),
+                    () -> client.putObject(
+                            request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                            RequestBody.fromBytes(content)));
             return true;
         } catch (SdkException | UncheckedIOException e) {
             // A server that refuses a large body can close the connection before the client reads the status.
@@ -112,16 +122,19 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
     public List<String> listNames(String directory) throws IOException {
         String directoryKey = prefix + directory + "/";
         try {
-            return client
-                    .listObjectsV2Paginator(request ->
-                            request.bucket(bucket).prefix(directoryKey).delimiter("/"))
-                    .stream()
-                    .flatMap(page -> Stream.concat(
-                            page.contents().stream().map(S3Object::key),
-                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
-                    .map(key -> key.substring(directoryKey.length()).replace("/", ""))
-                    .sorted()
-                    .toList();
+            // The SDK takes a truncated response for invalid XML.
+            return retryRequest(
+                    failure -> failure instanceof SdkClientException && !isTimeoutOrInterrupt(failure),
+                    () -> client
+                            .listObjectsV2Paginator(request ->
+                                    request.bucket(bucket).prefix(directoryKey).delimiter("/"))
+                            .stream()
+                            .flatMap(page -> Stream.concat(
+                                    page.contents().stream().map(S3Object::key),
+                                    page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                            .map(key -> key.substring(directoryKey.length()).replace("/", ""))
+                            .sorted()
+                            .toList());
         } catch (SdkException | UncheckedIOException e) {
             throw createError("list directory=" + directory, e);
         }
@@ -133,6 +146,18 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
             client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
         } catch (SdkException | UncheckedIOException e) {
             throw createError("delete object=" + name, e);
+        }
+    }
+
+    private static <T> T retryRequest(Predicate<SdkException> isTransient, Supplier<T> request) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return request.get();
+            } catch (SdkException e) {
+                if (attemptCount == MAX_ATTEMPT_COUNT || !isTransient.test(e)) {
+                    throw e;
+                }
+            }
         }
     }
 

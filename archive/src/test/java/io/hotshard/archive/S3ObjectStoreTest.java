@@ -1,8 +1,10 @@
 package io.hotshard.archive;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertThrowsExactly;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -13,6 +15,8 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -29,13 +33,14 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** A server on the loopback interface fails some reads. */
+/** A server on the loopback interface fails some requests. */
 final class S3ObjectStoreTest {
     private static final String OBJECT_NAME = "slice-0/log/1";
     private static final byte[] CONTENT = {1, 2, 3};
 
     private HttpServer server;
     private S3ObjectStore store;
+    private volatile byte[] body = CONTENT;
     private volatile Predicate<String> isFailingPath = _ -> false;
 
     /** With HTTP_OK, the response ends before its declared length. */
@@ -95,10 +100,33 @@ final class S3ObjectStoreTest {
 
     @Test
     void repeatsAReadAfterATransientFailure() throws IOException {
-        AtomicInteger requestCount = new AtomicInteger();
-        isFailingPath = _ -> requestCount.getAndIncrement() == 0;
+        failFirstRequest();
 
         assertArrayEquals(CONTENT, readContent());
+    }
+
+    @Test
+    void repeatsACreationThatConflictsWithAConcurrentOne() throws IOException {
+        failureStatusCode = HttpURLConnection.HTTP_CONFLICT;
+        failFirstRequest();
+        body = new byte[0];
+
+        assertTrue(store.createObject(OBJECT_NAME, CONTENT));
+    }
+
+    @Test
+    void repeatsATruncatedListing() throws IOException {
+        failureStatusCode = HttpURLConnection.HTTP_OK;
+        failFirstRequest();
+        body = "<ListBucketResult><Contents><Key>log/1</Key></Contents></ListBucketResult>"
+                .getBytes(StandardCharsets.UTF_8);
+
+        assertEquals(List.of("1"), store.listNames("log"));
+    }
+
+    private void failFirstRequest() {
+        AtomicInteger requestCount = new AtomicInteger();
+        isFailingPath = _ -> requestCount.getAndIncrement() == 0;
     }
 
     private byte[] readContent() throws IOException {
@@ -107,14 +135,15 @@ final class S3ObjectStoreTest {
 
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
+            exchange.getRequestBody().readAllBytes();
             boolean fails = isFailingPath.test(exchange.getRequestURI().getPath());
             exchange.getResponseHeaders().set("Connection", "close");
             if (fails && failureStatusCode != HttpURLConnection.HTTP_OK) {
                 exchange.sendResponseHeaders(failureStatusCode, -1);
                 return;
             }
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, CONTENT.length + (fails ? 1 : 0));
-            exchange.getResponseBody().write(CONTENT);
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
+            exchange.getResponseBody().write(body, 0, fails ? body.length / 2 : body.length);
             exchange.getResponseBody().flush();
         }
     }

@@ -36,6 +36,7 @@ final class SimulatedArchive {
     private static final UUID CLUSTER_ID = new UUID(0, 1);
 
     final MemoryObjectStore store = new MemoryObjectStore(new TreeMap<>());
+    long workerClockOffsetMs;
     private final SimulatedCluster cluster;
     private final int sliceCount;
     private final RandomGenerator random;
@@ -60,7 +61,11 @@ final class SimulatedArchive {
             throws IOException {
         return new ArchiveWorker(
                 Archive.openOrCreateArchive(workerStore, CLUSTER_ID, CLUSTER_ID, sliceCount),
-                new ArchiveWorker.Resources(environment, environment, application, cluster.getEvents()::getWallTimeMs),
+                new ArchiveWorker.Resources(
+                        environment,
+                        environment,
+                        application,
+                        () -> cluster.getEvents().getWallTimeMs() + workerClockOffsetMs),
                 options,
                 random.nextLong());
     }

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The last restorable time of a cluster survives whatever the workers do later. */
 final class ArchiveDisasterTest {
@@ -64,6 +66,25 @@ final class ArchiveDisasterTest {
                 runWorkers(30, worker, other);
             }
             assertFalse(listIntervals().stream().anyMatch(interval -> interval.containsTime(endMs)));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the last restorable time retains all later log",
+            withExceptions = AssertionFailedError.class)
+    void deletesExpiredLogWhileAnotherSliceIsStopped() throws IOException {
+        archive = new SimulatedArchive(scenario.cluster, 2, new SplittableRandom(1));
+        try (ArchiveWorker worker = startWorker(environment, new Slice(0, 2))) {
+            try (ArchiveWorker other = startWorker(environment, new Slice(1, 2))) {
+                runWorkersUntilCountersAreArchived(worker, other);
+            }
+            runWorkers(20, worker);
+            String name = archive.store.objectsByName().lowerKey("slice-1/");
+
+            runWorkers(60, worker);
+
+            assertFalse(archive.store.objectsByName().containsKey(name));
         }
     }
 

@@ -49,6 +49,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** One worker archives all shards while its store or its replicas fail. */
 final class ArchiveFaultTest {
@@ -246,6 +248,20 @@ final class ArchiveFaultTest {
 
         assertEquals(List.of(lastName), status.damagedObjects());
         assertEquals(List.of(), status.restorableIntervals());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the status reads only the newest objects", withExceptions = AssertionFailedError.class)
+    void namesAnOldDamagedObjectOfALargeArchive() throws IOException {
+        restartWorker();
+        archiveIncrements(2);
+        String name = objects.lastKey();
+        objects.put(name, new byte[4]);
+        for (int count = 0; count < 4_200; count++) {
+            worker.archiveLog();
+        }
+
+        assertEquals(List.of(name), archive.readStatus().damagedObjects());
     }
 
     @Test

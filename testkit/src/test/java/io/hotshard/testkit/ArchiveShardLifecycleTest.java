@@ -30,6 +30,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Shards are created, left spare, abandoned and lost while a worker archives them. */
 final class ArchiveShardLifecycleTest extends SpareShardFixture {
@@ -92,6 +94,24 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
         }
 
         assertEquals(!isDirectoryChanged, isListed(downtimeMs));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the stopped nodes know that the shard ran no transaction",
+            withExceptions = AssertionFailedError.class)
+    void restoresDowntimeInWhichAStoppedSpareShardWasAssignedButIdle() throws IOException {
+        archiveBesideUnreachableSpareShard();
+        endIsolation(isolatePartition());
+        test.events.runFor(3_000);
+        long downtimeMs = test.events.getWallTimeMs();
+        test.events.runFor(3_000);
+
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 12);
+        }
+
+        assertTrue(isListed(downtimeMs));
     }
 
     @Test
@@ -203,6 +223,19 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
 
     @Test
     void deletesExpiredLogWhileTheNodesOfASpareShardAreStopped() throws IOException {
+        assertDeletesExpiredLogBesideStoppedSpareShard();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a worker with a wrong clock records no spare period",
+            withExceptions = AssertionFailedError.class)
+    void deletesExpiredLogBesideAStoppedSpareShardAlthoughTheWorkersClockIsWrong() throws IOException {
+        archive.workerClockOffsetMs = Scenario.HOUR_MS;
+        assertDeletesExpiredLogBesideStoppedSpareShard();
+    }
+
+    private void assertDeletesExpiredLogBesideStoppedSpareShard() throws IOException {
         retentionMs = 5_000;
         int shardId = isolateOnReservedNodes();
         try (ArchiveWorker worker = startWorker()) {

@@ -44,6 +44,7 @@ final class BackupErasureTest {
     private final CounterId counter = new CounterId(1, 0);
     private final SimulatedArchive archive = new SimulatedArchive(cluster, 1, new SplittableRandom(1));
     private long workerClockOffsetMs;
+    private long archiveRetentionMs = RETENTION_MS;
 
     @Test
     void backupOmitsExpiredResultsThatShareAFileWithLaterOnes() throws IOException {
@@ -94,6 +95,29 @@ final class BackupErasureTest {
         assertEquals(List.of(), archive.takeCut(timeMs, 0).exportTable(COUNTERS));
     }
 
+    /** The worker's pause shifts the later bases, so that none follows an earlier one by exactly the retention period. */
+    @ParameterizedTest(name = "clockOffsetMs={0}")
+    @ValueSource(longs = {0, 3_600_000, -3_600_000})
+    void archiveDeletesValueWithinItsRetentionAndASeventh(long clockOffsetMs) throws IOException {
+        archiveRetentionMs = 1_400_000;
+        workerClockOffsetMs = clockOffsetMs;
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+            cluster.getRequests().executeRequest(INCREMENT, createCommand(SECRET));
+            cluster.getRequests().executeRequest(DELETE, createCommand(""));
+            long deadlineMs = cluster.getEvents().getWallTimeMs() + archiveRetentionMs * 8 / 7;
+            runWorkerRounds(worker, 420);
+            cluster.runFor(280_000);
+            requireState(hasSecret(), "the archive lacks the value");
+
+            while (cluster.getEvents().getWallTimeMs() < deadlineMs - 1_000) {
+                runWorkerRounds(worker, 1);
+            }
+        }
+
+        assertFalse(hasSecret());
+    }
+
     /** All of a test's results fit in one file. */
     private static SimulatedCluster startCluster() {
         int mib = 1 << 20;
@@ -123,7 +147,7 @@ final class BackupErasureTest {
                         environment,
                         () -> new ApplicationSource.ApplicationFiles(0, Map.of()),
                         () -> cluster.getEvents().getWallTimeMs() + workerClockOffsetMs),
-                ArchiveOptions.createDefault(Slice.ALL, RETENTION_MS),
+                ArchiveOptions.createDefault(Slice.ALL, archiveRetentionMs),
                 environment.getMonotonicNs());
     }
 

@@ -11,6 +11,9 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.Progress;
+import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.Slice;
 import io.hotshard.storage.disk.FileSystem;
@@ -22,9 +25,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Release 0.4.0 misreads the request results of cluster version 3, and a cluster of version 2 can be rolled back to it. */
 final class BackupVersionTest {
@@ -72,6 +78,24 @@ final class BackupVersionTest {
                     archive.store.objectsByName().entrySet().stream()
                             .filter(object -> object.getKey().startsWith(isInBase ? "slice-0/bases/" : "slice-0/log/"))
                             .anyMatch(object -> hasBlockOfLaterFormat(object.getValue())));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the command compares the versions", withExceptions = AssertionFailedError.class)
+    void refusesResultsOfVersion3FromACommandWithoutAVersionCheck() throws IOException {
+        try (SimulatedCluster source = startCluster(ClusterVersions.V3);
+                SimulatedCluster target = startCluster(ClusterVersions.V2)) {
+            incrementCounter(source);
+            SimulatedBackup backup = new ScriptedCommand(source, Interceptor.NONE).takeBackup();
+            BackupEnvironment environment = MethodWrapper.wrapMethod(
+                    BackupEnvironment.class,
+                    new ScriptedCommand(target, Interceptor.NONE),
+                    "fetchClusterVersion",
+                    (_, _) -> ClusterVersions.V3);
+            Restorer restorer = new Restorer(environment, backup.backup(), ScriptedCommand.OPTIONS);
+
+            assertThrows(IOException.class, () -> restorer.restoreCluster(_ -> {}, Progress.NONE));
         }
     }
 

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Searches all files of all nodes for a deleted value, to check the bounds in docs/operate/import.md. */
 final class ErasureScenarioTest {
@@ -216,9 +218,7 @@ final class ErasureScenarioTest {
         // Later IDs are ahead of this one, so they share a generation.
         executeCall(INCREMENT, partitionId, 1, "");
         cluster.runFor(1000);
-        ByteWriter encodedId = new ByteWriter();
-        encodedId.writeLong(executeCall(INCREMENT, partitionId, 0, "").lowBits());
-        String requestId = new String(encodedId.toByteArray(), StandardCharsets.ISO_8859_1);
+        String requestId = encodeRequestId(executeCall(INCREMENT, partitionId, 0, ""));
         cluster.runFor(retentionMs / 2);
         RequestId laterId = executeCall(INCREMENT, partitionId, 0, "");
         cluster.runFor(retentionMs / 2 - MARGIN_MS);
@@ -238,6 +238,71 @@ final class ErasureScenarioTest {
                 .get()
                 .requireResult();
         assertEquals(Result.ok(new Counts(List.of(2L))), retried);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the erasure bound of the image takes precedence",
+            withExceptions = AssertionFailedError.class)
+    void keepsImageForResultRetentionBeyondMaxLogAge() {
+        startCluster(3, 3, Scenario.HOUR_MS, 0);
+        executeCall(INCREMENT, partitionId, 0, VALUE + "x".repeat(8 * KIB));
+        isolatePartition();
+
+        cluster.runFor(2 * MAX_LOG_AGE_MS);
+
+        assertTrue(findFiles(VALUE).stream().anyMatch(name -> name.contains("/0/results-")));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a result is removed only after its expiry has committed",
+            withExceptions = AssertionFailedError.class)
+    void erasesResultAtTheEndOfItsRetention() {
+        int retentionMs = 2 * MAX_LOG_AGE_MS + MARGIN_MS;
+        startCluster(3, 3, retentionMs, 0);
+        String requestId = encodeRequestId(executeCall(INCREMENT, partitionId, 0, ""));
+
+        cluster.runFor(retentionMs);
+
+        assertEquals(Set.of(), findFiles(requestId));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the feed retains the log of an overdue loan", withExceptions = AssertionFailedError.class)
+    void erasesValueDuringTheOutageOfABorrower() {
+        startCluster(3, 3, Scenario.HOUR_MS, CHANGE_RETENTION_MS);
+        HeldFrames returns = network.holdMessages(Return.class);
+        executeCall(INCREMENT, findPartitionId(BORROWER_SHARD_ID), 1, "");
+        returns.waitForFrames(1);
+        executeCall(INCREMENT, partitionId, 0, VALUE);
+        executeCall(DELETE, partitionId, 0, "");
+
+        cluster.runFor(BOUND_MS);
+
+        assertEquals(Set.of(), findFiles(VALUE));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one replica cannot tell its downtime from a wrong clock",
+            withExceptions = AssertionFailedError.class)
+    void countsDowntimeTowardRetentionWithoutALeader() {
+        startCluster(3, 3, 5_000, CHANGE_RETENTION_MS);
+        retainValueOnNode2();
+        cluster.getNodes().forEach(node -> node.crashProcess(false));
+        cluster.runFor(CHANGE_RETENTION_MS);
+
+        test.getNode(2).startProcess();
+        cluster.runFor(MARGIN_MS);
+
+        assertFalse(hasRetainedValueOnNode2());
+    }
+
+    private static String encodeRequestId(RequestId requestId) {
+        ByteWriter encodedId = new ByteWriter();
+        encodedId.writeLong(requestId.lowBits());
+        return new String(encodedId.toByteArray(), StandardCharsets.ISO_8859_1);
     }
 
     /** Steps the clock of node 2 right after it has compacted the value, and restarts that node twice. */

@@ -21,12 +21,17 @@ public record ArchiveOptions(
         long minRenewalBytes,
         long objectCostBytes,
         long maxLogObjectBytes) {
-    private static final int MIN_BASES_PER_RETENTION = 7;
+    private static final int MIN_BASES_PER_RETENTION = 8;
     private static final long MIN_BASE_INTERVAL_MS = 10_000;
 
-    /** A base retains the log of its whole slice, so its age adds to the time for which any deleted value remains. */
-    long getMaxBaseAgeMs() {
-        return Math.max(MIN_BASE_INTERVAL_MS, retentionMs / MIN_BASES_PER_RETENTION);
+    /**
+     * A base retains the log of its whole slice, so its age adds to the time for which any deleted value remains. That is a
+     * seventh of retentionMs, including the next copy and the deletion. If the clocks differ, the pruning waits for a further base.
+     */
+    long getMaxBaseAgeMs(StreamCatalog.Base base) {
+        boolean hasClockOffset =
+                base.timeMs() > 0 && Math.abs(base.createdMs() - base.timeMs()) > ArchiveWorker.MAX_CLOCK_ERROR_MS;
+        return Math.max(MIN_BASE_INTERVAL_MS, retentionMs / MIN_BASES_PER_RETENTION / (hasClockOffset ? 2 : 1));
     }
 
     public static ArchiveOptions createDefault(Slice slice, long retentionMs) {

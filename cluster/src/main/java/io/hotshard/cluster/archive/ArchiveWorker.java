@@ -495,7 +495,7 @@ public final class ArchiveWorker implements AutoCloseable {
         boolean repairsDamage = damage.affectsFilesOrLog(base) && !hasDamageSinceCheckpoint();
         long ageMs = resources.wallTimeMs().getAsLong() - base.createdMs();
         return isBaseInFuture
-                || ageMs > options.getMaxBaseAgeMs()
+                || ageMs > options.getMaxBaseAgeMs(base)
                 || ageMs < -MAX_CLOCK_ERROR_MS
                 || repairsDamage
                 || replayBytes > Math.max(options.minRenewalBytes(), base.getSizeBytes());
