@@ -7,6 +7,7 @@ import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -166,6 +167,22 @@ final class ArchiveDisasterTest {
                         failing, environment, createOptions(new Slice(1, 2)), ArchiveDisasterTest::createApplication)) {
             runWorkers(5, worker);
             runWorkersUntilCountersAreArchived(worker, other);
+        }
+    }
+
+    @Test
+    void supersedesASuspendedWorkerThatReusesTheNumberOfADeletedObject() throws IOException {
+        try (ArchiveWorker suspended = startWorker(environment, Slice.ALL)) {
+            runWorkersUntilCountersAreArchived(suspended);
+            Map.Entry<String, byte[]> predecessor =
+                    archive.store.objectsByName().lastEntry();
+            try (ArchiveWorker standby = startWorker(environment, Slice.ALL)) {
+                runWorkers(60, standby);
+            }
+            // The suspension began after the worker had found its predecessor.
+            assertNull(archive.store.objectsByName().put(predecessor.getKey(), predecessor.getValue()));
+
+            assertThrows(ArchiveWorker.SupersededException.class, () -> runWorkers(2, suspended));
         }
     }
 

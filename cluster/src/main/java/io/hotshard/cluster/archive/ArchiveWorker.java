@@ -101,6 +101,8 @@ public final class ArchiveWorker implements AutoCloseable {
     private volatile long archivedTimeMs;
     private volatile long pauseRevision;
 
+    private volatile boolean isSuperseded;
+
     /** Until then, another worker can be active. */
     private volatile boolean hasWritten;
 
@@ -145,6 +147,9 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /** Writes the next log object, unless {@link StallMonitor} has paused the worker. Returns whether more entries are waiting. */
     public boolean archiveLog() throws IOException {
+        if (isSuperseded) {
+            throw new SupersededException("another worker has written objects after sequence=" + sequence);
+        }
         if (stalls.isPaused(resources.logEnvironment().getMonotonicNs())) {
             return false;
         }
@@ -198,8 +203,13 @@ public final class ArchiveWorker implements AutoCloseable {
     /** Deletes the objects that are beyond the retention period, and those of unfinished bases of earlier workers. */
     public void deleteUnusedObjects() throws IOException {
         StoredLog last = stored;
+        if (!hasWritten) {
+            return;
+        }
         // A worker that was suspended for long can have reused the number of a deleted object.
-        if (hasWritten && stream.findLastSequence() <= stored.sequence() + 1) {
+        if (stream.findLastSequence() > stored.sequence() + 1) {
+            isSuperseded = true;
+        } else {
             stream.deleteUnusedObjects(last.catalog(), last.minPendingSequence(), resources.baseEnvironment());
         }
     }
