@@ -19,8 +19,8 @@ A worker writes one object for all its shards every 500 ms. Unless a row says ot
 | Is an idle shard current? | Yes, once the chain contains a barrier's `HistoryPosition` | Its commit index, which a shard that has lost entries also reaches |
 | A recovery or a restore | Ends the chain. The next base waits for a barrier, which a leader refuses until it is consistent. | Following the log offers cuts with half a recovery |
 | A duplicate worker | Stands by after losing a conditional write. The active one pauses if it cannot read a shard. | Exiting: a supervisor restarts it, and each restart can discard the other's unfinished bases |
-| When is a base renewed? | When its log outgrows it, with 16 KiB added for each object, or after a seventh of the retention period | By bytes alone, an idle shard's restore would read 1.2 million headers a week, and nothing could be pruned |
-| Where does the retention period end? | At the earlier of the worker's clock and the slice's slowest shard | At the worker's clock: an outage or a wrong clock would empty the archive |
+| When is a base renewed? | When its log outgrows it, with 16 KiB added for each object, or after an eighth of the retention period | By bytes alone, an idle shard's restore would read 1.2 million headers a week, and nothing could be pruned |
+| Where does the retention period end? | At the earlier of the worker's clock and the slice's slowest shard, but never so late that it excludes the archive's last restorable time | At the worker's clock: an outage or a wrong clock would empty the archive |
 | The metric | The worker reports its durable time in each read, and the replica exports it | A port on the worker needs another scrape target, and is gone when it matters |
 | Parallel restores | Slice 0 prepares. The lowest shard logs which source shards are complete, and whoever sees all of them finishes. | Every slice prepares: their deploys would compete |
 

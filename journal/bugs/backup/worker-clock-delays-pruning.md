@@ -8,6 +8,6 @@
 
 Comparing the base with the worker's present time was rejected: after a long outage, only the shard's clock would protect the restorable times.
 
-**Limit.** With a wrong clock, the pruning waits for a further base, at most a seventh of the retention period. A worker whose clock is wrong by over a minute records no spare period, so a stopped spare shard then retains the log.
+**Limit.** With a wrong clock, the pruning waits for a further base, so bases are then [twice as frequent](../storage/erasure-bounds-conflict.md). A worker whose clock is wrong by over a minute records no spare period, so a stopped spare shard then retains the log.
 
 **Tests.** `CatalogEditorTest.prunesBasesOfAWorkerWithAWrongClock` and `prunesNothingBecauseOfAStepOfOneClock`.
