@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class AbstractTransactionContext implements TransactionContext {
     private final EncodedKey encodedKey = new EncodedKey();
 
+    /** Precedes each access, and throws IllegalStateException if the current thread must not use this context. */
+    protected void checkCallingThread() {}
+
     /** Accesses a row like {@link #getRow}, but returns its encoded value. Its columns can be older than the row's. */
     protected abstract @Nullable ByteReader readEncodedRow(
             Table<?> table, long partitionId, long firstKey, long secondKey);
@@ -62,6 +65,7 @@ public abstract class AbstractTransactionContext implements TransactionContext {
 
     @Override
     public final <R extends Record> void put(Table<R> table, R row) {
+        checkCallingThread();
         if (table.hasObjectKeys()) {
             putRowWithObjectKeys(table, row);
         } else {
@@ -191,7 +195,7 @@ public abstract class AbstractTransactionContext implements TransactionContext {
         return Math.max(table.getKeyCount(), 1);
     }
 
-    private static <R extends Record> Table<R> requireIntegerKeys(Table<R> table, int keyCount) {
+    private <R extends Record> Table<R> requireIntegerKeys(Table<R> table, int keyCount) {
         requireKeyCount(table, keyCount);
         if (table.hasObjectKeys()) {
             throw createKeyTypeError(table);
@@ -199,7 +203,9 @@ public abstract class AbstractTransactionContext implements TransactionContext {
         return table;
     }
 
-    private static void requireKeyCount(Table<?> table, int keyCount) {
+    /** Each access by key begins with this, so it also checks the thread. */
+    private void requireKeyCount(Table<?> table, int keyCount) {
+        checkCallingThread();
         if (keyCount != table.getKeyCount()) {
             throw createKeyCountError(table, keyCount);
         }

@@ -140,7 +140,9 @@ public record ColumnLayout(Slot root, List<Column> columns) {
                 output.writeVarLong(occurrences.size());
             }
             IdentityHashMap<Node, Integer> checksums = new IdentityHashMap<>();
-            for (Occurrence occurrence : occurrences) {
+            for (int index = 0; index < occurrences.size(); index++) {
+                LayoutSteps.recordElement(index);
+                Occurrence occurrence = occurrences.get(index);
                 if (hasChecksums) {
                     output.writeInt(getChecksum(occurrence, checksums));
                 }
@@ -166,7 +168,9 @@ public record ColumnLayout(Slot root, List<Column> columns) {
                 readMatchedValues(input, columnIndex, occurrences, ambiguousElements);
                 continue;
             }
-            for (Occurrence occurrence : occurrences) {
+            for (int index = 0; index < occurrences.size(); index++) {
+                LayoutSteps.recordElement(index);
+                Occurrence occurrence = occurrences.get(index);
                 occurrence.record.children[occurrence.componentIndex] = isMissing
                         ? createDefault(occurrence.getSlot(), usage)
                         : readNode(occurrence.getSlot(), input, columnIndex);
@@ -193,6 +197,7 @@ public record ColumnLayout(Slot root, List<Column> columns) {
         int valueCount = input.readLength();
         int samePositionCount = 0;
         for (int index = 0; index < valueCount; index++) {
+            LayoutSteps.recordElement(index);
             int checksum = input.readInt();
             if (index < occurrences.size() && checksum == getChecksum(occurrences.get(index), checksums)) {
                 samePositionCount++;
@@ -312,6 +317,9 @@ public record ColumnLayout(Slot root, List<Column> columns) {
         Node node =
                 new Node(slot, Arrays.copyOfRange(input.getArray(), offset, input.getPosition()), new Node[childCount]);
         for (int index = 0; index < childCount; index++) {
+            if (kind == Kind.LIST) {
+                LayoutSteps.recordElement(index);
+            }
             Slot child = slot.children.get(kind == Kind.LIST ? 0 : index);
             if (child.columnIndex <= lastColumnIndex) {
                 node.children[index] = readNode(child, input, lastColumnIndex);

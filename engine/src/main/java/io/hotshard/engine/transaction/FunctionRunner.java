@@ -73,6 +73,7 @@ public final class FunctionRunner {
         try {
             monitor.beginExecution(call.function, Phase.BODY, call.partitionHash);
         } catch (FunctionRefusedException refusal) {
+            transaction.endExecution();
             return refuseCall(call, refusal, output);
         }
         try {
@@ -105,6 +106,7 @@ public final class FunctionRunner {
             output.writeBytes(error.encodeReply());
             return Status.FAILED;
         } finally {
+            transaction.endExecution();
             endExecution(monitor);
         }
     }

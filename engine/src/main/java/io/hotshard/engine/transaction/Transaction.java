@@ -48,6 +48,9 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     private @Nullable Catalog catalog;
     private @Nullable TransactionCall call;
+    /** Null between executions. Another thread can read a stale value, but never itself. */
+    private @Nullable Thread executingThread;
+
     private long homeHash;
     private boolean readOnly;
     private boolean bulk;
@@ -86,6 +89,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             rowCache.clear();
         }
         call = newCall;
+        executingThread = Thread.currentThread();
         if (!newCall.keepsTransactionId) {
             newCall.transactionId = 0;
         }
@@ -101,6 +105,25 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         bypassesCache = false;
         hasReplacedRowOfId = false;
         decodingFailure = null;
+    }
+
+    /** Refuses the application's accesses until the next {@link #begin}. The writes stay. */
+    void endExecution() {
+        executingThread = null;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    protected void checkCallingThread() {
+        if (executingThread != Thread.currentThread()) {
+            throw createThreadError();
+        }
+    }
+
+    private static IllegalStateException createThreadError() {
+        return new IllegalStateException(
+                "a function's context is valid only during its call and on its thread, but thread "
+                        + Thread.currentThread() + " has used it otherwise");
     }
 
     /** Shows a future time to the functions that execution runs. The caller must discard their writes and results. */
@@ -390,11 +413,13 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public long getTimeMs() {
+        checkCallingThread();
         return Math.max(metadata.observeTimeMs(homeHash), predictedTimeMs);
     }
 
     @Override
     public long getTransactionId() {
+        checkCallingThread();
         TransactionCall writingCall = requireWritingCall();
         if (writingCall.transactionId == 0) {
             writingCall.transactionId = metadata.allocateId();
@@ -404,6 +429,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
+        checkCallingThread();
         TransactionCall caller = requireWritingCall();
         if (caller.catalog.findFunction(function.getId()) != function) {
             throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
@@ -429,6 +455,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     @Override
     public void cancel(ScheduledCall scheduled) {
+        checkCallingThread();
         TransactionCall caller = requireWritingCall();
         deleteScheduledCall(scheduled, header -> ScheduledCallHomes.isInHomeOf(caller, header));
     }

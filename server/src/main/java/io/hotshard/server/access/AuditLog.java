@@ -7,6 +7,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.LogText;
+import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.RelayFrame;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the administrative actions on one port with their tokens' names. It omits those of nodes. Thread-safe. */
+/** Logs the administrative actions on one port with their tokens' names. It omits those of nodes and warm-ups. Thread-safe. */
 public final class AuditLog {
     private record Entry(String tokenName, String action) {}
 
@@ -29,7 +30,7 @@ public final class AuditLog {
     private final Map<Entry, Long> logTimesNsByEntry = new ConcurrentHashMap<>();
 
     public void logRequest(Token token, String action) {
-        if (!token.isNodeToken()) {
+        if (!token.isNodeToken() && !RateLimitedLog.isThreadMuted()) {
             LOGGER.info("token={} requests {}", token.name(), LogText.escapeControlCharacters(action));
         }
     }

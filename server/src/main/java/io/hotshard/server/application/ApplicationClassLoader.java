@@ -135,6 +135,17 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 : entriesByName.get(className.replace('.', '/') + ".class");
     }
 
+    /** method is a name followed by a descriptor. A subclass can hide the static ones. */
+    private boolean inheritsTaskMethod(String internalName, String method) {
+        byte[] classFile = findClassFile(internalName.replace('/', '.'));
+        if (classFile == null) {
+            return internalName.matches("java/util/concurrent/(ForkJoinTask|RecursiveTask|RecursiveAction)");
+        }
+        ClassReader reader = new ClassReader(classFile);
+        return !OperandCheckInserter.readMaxLocals(reader).containsKey(method)
+                && inheritsTaskMethod(reader.getSuperName(), method);
+    }
+
     /** A method that is still too large, such as one with many array literals, also omits the charges of its own arrays. */
     private byte[] instrumentClassWithoutChecks(byte[] classFile) {
         Set<String> unchargedMethods = new HashSet<>();
@@ -150,7 +161,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
     }
 
     /**
-     * addsChecks selects the checks of operands, and the limits of class initializers. Each of unchargedMethods is a name
+     * addsChecks selects the checks of operands, sequential execution, and the limits of class initializers. Each of unchargedMethods is a name
      * followed by a descriptor.
      */
     private byte[] instrumentClass(byte[] classFile, boolean addsChecks, Set<String> unchargedMethods) {
@@ -182,7 +193,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 return new OperandCheckInserter(
                         maxLocalsByMethod.getOrDefault(
                                 name + descriptor, Type.getArgumentsAndReturnSizes(descriptor) >> 2),
-                        output);
+                        new ParallelCallRewriter(ApplicationClassLoader.this::inheritsTaskMethod, output));
             }
         };
         reader.accept(new MethodReferenceRewriter(reader, instrumenter), 0);

@@ -3,6 +3,7 @@ package io.hotshard.server.application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.schema.LayoutSteps;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,10 @@ public final class ExecutionGuard implements FunctionMonitor {
             return Watchdog.watchCurrentThread();
         }
     };
+
+    static {
+        LayoutSteps.setListener(ExecutionGuard::countStep);
+    }
 
     private final long releaseId;
     private final ClassLoader loader;
@@ -89,6 +94,10 @@ public final class ExecutionGuard implements FunctionMonitor {
         chargeArray(Math.clamp((long) rowCount * Math.max(1, columnCount), 0, Integer.MAX_VALUE), elementBytes);
     }
 
+    static boolean isInitializing() {
+        return CURRENT_BUDGET.get().isInitializing();
+    }
+
     /** Runs the initialization of an application, which can take far longer than a call. */
     static <T> T runInitialization(ClassLoader loader, Supplier<T> initialization) {
         ThreadBudget budget = CURRENT_BUDGET.get();
@@ -135,12 +144,14 @@ public final class ExecutionGuard implements FunctionMonitor {
                 && !CURRENT_BUDGET.get().hasExceededAllocation();
     }
 
-    /** Interpreted code is many times slower, so a function's first timeouts in this process only train the JIT. */
+    /** Interpreted code is many times slower, so a function's first timeouts in this process only train the JIT. A trial had too little time. */
     @Override
     public boolean permitsRetry(TransactionFunction<?, ?> function) {
-        return CURRENT_BUDGET.get().hasTimedOut()
-                && !isWarmUp()
-                && timeoutCountsByFunction.merge(function, 1, Integer::sum) <= COLD_START_RETRY_COUNT;
+        ThreadBudget budget = CURRENT_BUDGET.get();
+        return budget.hasAbortedTrial()
+                || (budget.hasTimedOut()
+                        && !isWarmUp()
+                        && timeoutCountsByFunction.merge(function, 1, Integer::sum) <= COLD_START_RETRY_COUNT);
     }
 
     @Override

@@ -16,7 +16,7 @@ final class GuardInserter extends MethodVisitor {
     private static final String STREAMS_NAME = Type.getInternalName(GuardedStreams.class);
     private static final int EXTRA_STACK_SLOTS = 3;
     /** With the compressed references of a heap below 32 GiB. */
-    private static final int REFERENCE_BYTES = 4;
+    static final int REFERENCE_BYTES = 4;
     /** JDK methods that allocate in proportion to their last parameter. */
     private static final Pattern SIZED_ALLOCATION =
             Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
@@ -86,6 +86,7 @@ final class GuardInserter extends MethodVisitor {
         super.visitTypeInsn(opcode, type);
     }
 
+    /** Charges the last two dimensions, also in a method that has no room for {@link OperandCheckInserter}. */
     @Override
     public void visitMultiANewArrayInsn(String descriptor, int dimensionCount) {
         if (dimensionCount >= 2) {
@@ -139,7 +140,7 @@ final class GuardInserter extends MethodVisitor {
     }
 
     /** typeCode is the first character of the element type's descriptor. */
-    private static int getElementBytes(char typeCode) {
+    static int getElementBytes(char typeCode) {
         return switch (typeCode) {
             case 'Z', 'B' -> Byte.BYTES;
             case 'C', 'S' -> Short.BYTES;

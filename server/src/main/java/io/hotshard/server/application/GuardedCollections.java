@@ -1,14 +1,22 @@
 package io.hotshard.server.application;
 
-import java.util.AbstractCollection;
+import java.io.Serial;
+import java.io.Serializable;
+import java.util.AbstractList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import org.jspecify.annotations.Nullable;
 
-/** Makes containsAll, removeAll and retainAll interruptible. With lists, they compare each pair of elements. */
+/** Makes containsAll, removeAll and retainAll interruptible. With lists, they compare each pair of elements. Also guards nCopies. */
 public final class GuardedCollections {
     private static final int MAX_UNGUARDED_SIZE = 256;
+    private static final int MAX_SIZED_STREAM_LENGTH = 1 << 22;
 
     private GuardedCollections() {}
 
@@ -17,7 +25,68 @@ public final class GuardedCollections {
         return operand instanceof List<?> list && list.size() > MAX_UNGUARDED_SIZE ? new GuardedView<>(list) : operand;
     }
 
-    private static final class GuardedView<E> extends AbstractCollection<E> {
+    /** Follows Collections.nCopies, whose list takes no memory, so that no limit bounds the JDK's loops over it. */
+    public static <E> List<E> guardCopies(List<E> copies) {
+        return copies.size() > MAX_UNGUARDED_SIZE ? new GuardedCopies<>(copies.size(), copies.getFirst()) : copies;
+    }
+
+    private static final class GuardedCopies<E> extends AbstractList<E> implements RandomAccess, Serializable {
+        @Serial
+        private static final long serialVersionUID = 1;
+
+        private static final int ELEMENTS_PER_STEP = 256;
+
+        private final int size;
+
+        @SuppressWarnings("serial")
+        private final E element;
+
+        GuardedCopies(int size, E element) {
+            this.size = size;
+            this.element = element;
+        }
+
+        @Override
+        public int size() {
+            return size;
+        }
+
+        @Override
+        public E get(int index) {
+            if (Objects.checkIndex(index, size) % ELEMENTS_PER_STEP == 0) {
+                ExecutionGuard.countStep();
+            }
+            return element;
+        }
+
+        @Override
+        public boolean contains(@Nullable Object value) {
+            return Objects.equals(value, element);
+        }
+
+        /** Its size is unknown, since a stream's toList would otherwise allocate all elements before the first step. */
+        @Override
+        public Spliterator<E> spliterator() {
+            return size > MAX_SIZED_STREAM_LENGTH
+                    ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED)
+                    : super.spliterator();
+        }
+
+        @Override
+        public Object[] toArray() {
+            ExecutionGuard.chargeArray(size, GuardInserter.REFERENCE_BYTES);
+            return Collections.nCopies(size, element).toArray();
+        }
+
+        @Override
+        public <T> T[] toArray(T[] array) {
+            ExecutionGuard.chargeArray(array.length < size ? size : 0, GuardInserter.REFERENCE_BYTES);
+            return Collections.nCopies(size, element).toArray(array);
+        }
+    }
+
+    /** It is a list, because an application's own collection can receive it. */
+    private static final class GuardedView<E> extends AbstractList<E> {
         private final List<E> elements;
 
         GuardedView(List<E> elements) {
@@ -27,6 +96,11 @@ public final class GuardedCollections {
         @Override
         public int size() {
             return elements.size();
+        }
+
+        @Override
+        public E get(int index) {
+            return elements.get(index);
         }
 
         @Override

@@ -22,7 +22,7 @@ public final class GuardedPowers {
         int zeroCount = base.getLowestSetBit();
         BigInteger oddFactor = base.shiftRight(zeroCount);
         if (computeMinResultBits(oddFactor, exponent) > MAX_MULTIPLIED_BITS) {
-            throw new ResourceLimitError("pow with exponent=" + exponent + " would exceed the limit of CPU time");
+            ExecutionGuard.checkEstimate(Double.POSITIVE_INFINITY);
         }
         BigInteger result = BigInteger.ONE;
         for (int bit = Integer.highestOneBit(exponent); bit != 0; bit >>>= 1) {

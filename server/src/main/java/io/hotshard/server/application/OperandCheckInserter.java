@@ -2,6 +2,7 @@ package io.hotshard.server.application;
 
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,23 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Inserts the calls of the checks that have {@link Precedes}, and of {@link GuardedCollections}. The operands pass through new local variables, which no branch
- * crosses, so the stack map stays valid.
+ * Inserts the calls of the checks that have {@link Precedes}, of {@link AllocationChecks} and of {@link GuardedCollections}, and makes
+ * a map's bulk operations sequential. The operands pass through new local variables, which no branch crosses, so the stack map stays valid.
  */
 final class OperandCheckInserter extends MethodVisitor {
-    private static final Set<String> OWNER_NAMES =
-            Set.of("java/math/BigInteger", "java/math/BigDecimal", "java/lang/String", "java/lang/StringBuilder");
+    private static final Set<String> OWNER_NAMES = Set.of(
+            "java/math/BigInteger",
+            "java/math/BigDecimal",
+            "java/lang/String",
+            "java/lang/StringBuilder",
+            "java/lang/StringBuffer",
+            "java/lang/reflect/Array",
+            "java/nio/ByteBuffer",
+            "java/util/BitSet");
+
+    /** The first parameter is the number of entries from which the operation runs in parallel. */
+    private static final Pattern BULK_OPERATION =
+            Pattern.compile("java/util/concurrent/ConcurrentHashMap\\.(forEach|reduce|search)\\w*\\(J.*");
 
     private static final Pattern COLLECTION_COMPARISON =
             Pattern.compile("java/util/[\\w/]+\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z");
@@ -30,7 +42,8 @@ final class OperandCheckInserter extends MethodVisitor {
     private static final Map<Signature, Method> CHECKS_BY_SIGNATURE = new HashMap<>();
 
     static {
-        for (Class<?> type : List.of(IntegerChecks.class, DecimalChecks.class, TextChecks.class)) {
+        for (Class<?> type :
+                List.of(IntegerChecks.class, DecimalChecks.class, TextChecks.class, AllocationChecks.class)) {
             for (Method check : type.getMethods()) {
                 Precedes annotation = check.getAnnotation(Precedes.class);
                 for (String name : annotation == null ? new String[0] : annotation.value()) {
@@ -81,15 +94,43 @@ final class OperandCheckInserter extends MethodVisitor {
                 emitCheck(check, operandTypes);
             }
         }
-        if (COLLECTION_COMPARISON.matcher(owner + "." + name + descriptor).matches()) {
-            super.visitMethodInsn(
-                    Opcodes.INVOKESTATIC,
-                    Type.getInternalName(GuardedCollections.class),
-                    "guardOperand",
-                    "(Ljava/util/Collection;)Ljava/util/Collection;",
-                    false);
+        String method = owner + "." + name + descriptor;
+        List<Type> argumentTypes = List.of(Type.getArgumentTypes(descriptor));
+        SizedAllocation allocation = SizedAllocation.findAllocation(method);
+        if (allocation != null) {
+            emitCharge(allocation, argumentTypes);
+        } else if (method.startsWith("java/util/Arrays.copyOfRange(")) {
+            emitStores(argumentTypes);
+            emitLoads(argumentTypes.subList(0, 3));
+            emitStaticCall(AllocationChecks.class, "chargeRange", "(Ljava/lang/Object;II)V");
+            emitLoads(argumentTypes);
+        } else if (COLLECTION_COMPARISON.matcher(method).matches()) {
+            emitStaticCall(GuardedCollections.class, "guardOperand", "(Ljava/util/Collection;)Ljava/util/Collection;");
+        } else if (BULK_OPERATION.matcher(method).matches()) {
+            emitStores(argumentTypes);
+            super.visitLdcInsn(Long.MAX_VALUE);
+            super.visitVarInsn(Opcodes.LSTORE, firstFreeSlot);
+            emitLoads(argumentTypes);
         }
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+        if (method.startsWith("java/util/Collections.nCopies(")) {
+            emitStaticCall(GuardedCollections.class, "guardCopies", "(Ljava/util/List;)Ljava/util/List;");
+        }
+    }
+
+    /** The one instruction allocates all dimensions, and cannot be interrupted. */
+    @Override
+    public void visitMultiANewArrayInsn(String descriptor, int dimensionCount) {
+        List<Type> lengthTypes = Collections.nCopies(dimensionCount, Type.INT_TYPE);
+        emitStores(lengthTypes);
+        super.visitLdcInsn((long) GuardInserter.getElementBytes(descriptor.charAt(dimensionCount)));
+        for (int index = dimensionCount - 1; index >= 0; index--) {
+            super.visitVarInsn(Opcodes.ILOAD, firstFreeSlot + index);
+            emitStaticCall(AllocationChecks.class, "addDimension", "(JI)J");
+        }
+        emitStaticCall(AllocationChecks.class, "chargeBytes", "(J)V");
+        emitLoads(lengthTypes);
+        super.visitMultiANewArrayInsn(descriptor, dimensionCount);
     }
 
     @Override
@@ -110,20 +151,34 @@ final class OperandCheckInserter extends MethodVisitor {
     }
 
     private void emitCheck(Method check, List<Type> operandTypes) {
+        emitStores(operandTypes);
+        emitLoads(operandTypes.subList(0, check.getParameterCount()));
+        emitStaticCall(check.getDeclaringClass(), check.getName(), Type.getMethodDescriptor(check));
+        emitLoads(operandTypes);
+    }
+
+    private void emitCharge(SizedAllocation allocation, List<Type> argumentTypes) {
+        emitStores(argumentTypes);
+        int slotOffset = argumentTypes.subList(0, allocation.argumentIndex()).stream()
+                .mapToInt(Type::getSize)
+                .sum();
+        super.visitVarInsn(Opcodes.ILOAD, firstFreeSlot + slotOffset);
+        super.visitIntInsn(Opcodes.BIPUSH, allocation.elementBits());
+        emitStaticCall(AllocationChecks.class, "chargeElements", "(II)V");
+        emitLoads(argumentTypes);
+    }
+
+    private void emitStaticCall(Class<?> type, String name, String descriptor) {
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, Type.getInternalName(type), name, descriptor, false);
+    }
+
+    private void emitStores(List<Type> operandTypes) {
         int slot = firstFreeSlot + operandTypes.stream().mapToInt(Type::getSize).sum();
         addedSlotCount = Math.max(addedSlotCount, slot - firstFreeSlot);
         for (Type type : operandTypes.reversed()) {
             slot -= type.getSize();
             super.visitVarInsn(type.getOpcode(Opcodes.ISTORE), slot);
         }
-        emitLoads(operandTypes.subList(0, check.getParameterCount()));
-        super.visitMethodInsn(
-                Opcodes.INVOKESTATIC,
-                Type.getInternalName(check.getDeclaringClass()),
-                check.getName(),
-                Type.getMethodDescriptor(check),
-                false);
-        emitLoads(operandTypes);
     }
 
     private void emitLoads(List<Type> types) {

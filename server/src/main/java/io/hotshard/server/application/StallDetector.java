@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows one slow execution, and escalates while it passes no check of the guard. It counts only CPU time, and a
+ * Follows one slow execution, and escalates while it passes no check of the guard. It counts only CPU time and the application's waits, and a
  * bounded amount in each tick, so neither a starved thread nor a suspended machine reaches a limit. Watchdog only.
  */
 final class StallDetector {

@@ -32,6 +32,7 @@ public final class TextChecks {
 
     @Precedes({"format", "formatted"})
     public static void checkFormat(String format, @Nullable Object @Nullable [] arguments) {
+        AllocationChecks.chargeFieldWidths(format);
         for (int index = 0; arguments != null && index < arguments.length; index++) {
             checkConversion(arguments[index]);
             if (arguments[index] instanceof BigDecimal decimal
@@ -67,6 +68,7 @@ public final class TextChecks {
     @Precedes("replace")
     public static void checkReplacement(String text, CharSequence target, CharSequence replacement) {
         if (target instanceof String string) {
+            AllocationChecks.chargeReplacement(text, string, replacement);
             for (int index = searchInSteps(text, string, 0); index >= 0; ) {
                 index = searchInSteps(text, string, index + string.length());
             }

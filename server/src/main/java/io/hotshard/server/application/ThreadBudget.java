@@ -3,14 +3,17 @@ package io.hotshard.server.application;
 import com.sun.management.ThreadMXBean;
 import io.hotshard.api.FunctionMonitor.Phase;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The resources that one thread's current execution has used. Time is CPU time, so a paused process uses none, and a
- * tick in which the JVM loaded a class is not charged, so a cold start uses little.
+ * tick in which the JVM loaded a class is not charged, so a cold start uses little. A tick in which the application waits,
+ * as for another thread, counts as CPU time.
  */
 final class ThreadBudget {
     /**
@@ -34,6 +37,9 @@ final class ThreadBudget {
 
     private static final long UNCONDITIONAL = Long.MIN_VALUE;
     private static final long MIN_RUNAWAY_STEP_COUNT = 1_000_000;
+    /** Steps are counted for this many ticks after a trial, so that the next one is aborted on time. */
+    private static final int TRIAL_TICK_COUNT = 100;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final Thread thread;
@@ -72,6 +78,17 @@ final class ThreadBudget {
     private Phase phase = Phase.BODY;
     private long partitionHash;
 
+    /** See {@link RunawayThrottle}. */
+    private boolean isTrial;
+
+    private boolean isTrialAborted;
+    private long trialStartNs;
+    private long trialStartCpuNs;
+    private final AtomicInteger remainingTrialTickCount = new AtomicInteger();
+
+    /** Whether the watchdog has interrupted the thread in the current execution. Guarded by this. */
+    private boolean isInterrupted;
+
     private volatile Limits limits = Limits.CALL;
     private volatile boolean tickObserved;
     private volatile @Nullable Violation violation;
@@ -83,6 +100,7 @@ final class ThreadBudget {
     private long chargedCpuNs;
     private long initialStepCount;
     private long initialAllocatedBytes;
+    private long waitingNs;
     private long lastStepCount;
     private @Nullable StallDetector stallDetector;
 
@@ -109,8 +127,13 @@ final class ThreadBudget {
     /** Throws FunctionRefusedException for an entry point that has timed out too often. */
     void beginExecution(long newReleaseId, @Nullable String newFunctionName, Phase newPhase, long newPartitionHash) {
         if (throttle.isActive() && newFunctionName != null) {
-            throttle.checkEntryPoint(
-                    new EntryPoint(newReleaseId, newFunctionName, newPhase), newPartitionHash, clockNs.getAsLong());
+            trialStartNs = clockNs.getAsLong();
+            isTrial = throttle.checkEntryPoint(
+                    new EntryPoint(newReleaseId, newFunctionName, newPhase), newPartitionHash, trialStartNs);
+            if (isTrial) {
+                trialStartCpuNs = THREADS.getCurrentThreadCpuTime();
+                remainingTrialTickCount.set(TRIAL_TICK_COUNT);
+            }
         }
         releaseId = newReleaseId;
         functionName = newFunctionName;
@@ -131,15 +154,48 @@ final class ThreadBudget {
         while (initializerDepth > 0) {
             endClassInitializer();
         }
-        if (tickObserved && hasTimedOut() && functionName != null && scratchGroup == null) {
+        if (isTrialAborted && functionName != null) {
+            throttle.recordAbortedTrial(
+                    new EntryPoint(releaseId, functionName, phase),
+                    partitionHash,
+                    clockNs.getAsLong(),
+                    getTrialCpuNs());
+        } else if (tickObserved && hasTimedOut() && functionName != null && scratchGroup == null) {
             throttle.recordTimeout(new EntryPoint(releaseId, functionName, phase), partitionHash, clockNs.getAsLong());
         }
+        isTrial = false;
+        isTrialAborted = false;
         sequence.setOpaque((sequence.getPlain() + 1) & ~1L);
         if (!tickObserved) {
             return false;
         }
         tickObserved = false;
+        clearInterrupt();
         return true;
+    }
+
+    /** An interrupt that outlasted its execution would close the thread's next file channel. */
+    private synchronized void clearInterrupt() {
+        if (isInterrupted) {
+            isInterrupted = false;
+            boolean _ = Thread.interrupted();
+        }
+    }
+
+    /** The thread must have waited within that execution after tickObserved was set, so that it calls clearInterrupt. */
+    private synchronized void interruptExecution(long executionSequence) {
+        if (sequence.get() == executionSequence) {
+            isInterrupted = true;
+            thread.interrupt();
+        }
+    }
+
+    /** A thread that is paused, starved or blocked on a monitor has another state. */
+    private boolean isApplicationWaiting() {
+        Thread.State state = thread.getState();
+        return (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING)
+                && Arrays.stream(thread.getStackTrace())
+                        .anyMatch(frame -> ApplicationClassLoader.NAME.equals(frame.getClassLoaderName()));
     }
 
     /** An initializer that the limits of a call interrupted would leave its class unusable. */
@@ -157,9 +213,40 @@ final class ThreadBudget {
         }
     }
 
+    boolean isInitializing() {
+        return limits.equals(Limits.INITIALIZATION);
+    }
+
     void countStep() {
         stepCount++;
+        if (isTrial) {
+            checkTrial();
+        }
         checkLimits();
+    }
+
+    /** The clock is cheaper to read than the CPU time, which cannot exceed it. */
+    private void checkTrial() {
+        if (initializerDepth == 0
+                && clockNs.getAsLong() - trialStartNs > RunawayThrottle.MAX_TRIAL_CPU_NS
+                && getTrialCpuNs() > RunawayThrottle.MAX_TRIAL_CPU_NS) {
+            isTrialAborted = true;
+            String message = "other calls have exceeded their CPU time, which has lowered the limit of this one";
+            violation = new Violation(sequence.getPlain(), message, true, UNCONDITIONAL, limits);
+        }
+    }
+
+    private long getTrialCpuNs() {
+        return THREADS.getCurrentThreadCpuTime() - trialStartCpuNs;
+    }
+
+    boolean hasAbortedTrial() {
+        return isTrialAborted;
+    }
+
+    /** Returns whether a recent trial requires steps to be counted. Watchdog only, once per tick. */
+    boolean consumeTrialTick() {
+        return remainingTrialTickCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
     }
 
     /** An estimate can be too high, so the earlier arrays count for at most what the thread has really allocated. */
@@ -178,8 +265,12 @@ final class ThreadBudget {
     /** The estimate does not depend on the JIT, so its error is no timeout that a retry could avoid. */
     void checkEstimate(double estimatedNs) {
         if (estimatedNs > TimeUnit.MILLISECONDS.toNanos(limits.hardCpuMs())) {
-            throw new ResourceLimitError("an operation on a huge number or pattern would use more than "
-                    + limits.hardCpuMs() + " ms of CPU time");
+            String message = "an operation on a huge number or pattern would use more than " + limits.hardCpuMs()
+                    + " ms of CPU time";
+            if (isRunning(sequence.getPlain())) {
+                recordViolation(new Violation(sequence.getPlain(), message, false, UNCONDITIONAL, limits), 0);
+            }
+            throw new ResourceLimitError(message);
         }
         countStep();
     }
@@ -228,7 +319,9 @@ final class ThreadBudget {
         if (tickCount == 1) {
             return false;
         }
-        long cpuNs = THREADS.getThreadCpuTime(thread.threadId());
+        boolean isWaiting = isApplicationWaiting();
+        waitingNs += isWaiting ? Watchdog.TICK_NS : 0;
+        long cpuNs = THREADS.getThreadCpuTime(thread.threadId()) + waitingNs;
         if (quarantines != null && scratchGroup == null) {
             detectStall(cpuNs - lastCpuNs, classesLoaded, quarantines);
         }
@@ -252,6 +345,9 @@ final class ThreadBudget {
         } else if (chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)) {
             String message = "the execution used more than " + maxCpuMs + " ms of CPU time";
             recordViolation(new Violation(currentSequence, message, true, UNCONDITIONAL, limits), chargedCpuNs);
+            if (isWaiting) {
+                interruptExecution(currentSequence);
+            }
         }
         return true;
     }

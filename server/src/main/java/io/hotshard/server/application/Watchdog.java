@@ -34,7 +34,7 @@ final class Watchdog {
         return budget;
     }
 
-    /** Returns whether some execution has lasted a whole tick. */
+    /** Returns whether some execution has lasted a whole tick, or some thread runs trials. */
     static boolean isAnyExecutionSlow() {
         return anyExecutionSlow;
     }
@@ -64,6 +64,7 @@ final class Watchdog {
         BUDGETS.removeIf(ThreadBudget::hasThreadEnded);
         for (ThreadBudget budget : BUDGETS) {
             anySlow |= budget.inspectExecution(classesLoaded, nodeQuarantines);
+            anySlow |= budget.consumeTrialTick();
             EntryPoint suspect = budget.findSuspect();
             if (suspect != null) {
                 suspects.add(suspect);

@@ -1,6 +1,8 @@
 package io.hotshard.server.application;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
@@ -56,6 +58,46 @@ final class RunawayThrottleTest {
         }
 
         assertEquals(500 + 2 * RunawayThrottle.BURST_COUNT, executionCount, 1);
+    }
+
+    @Test
+    void runsCheapCallsWhileTimeoutsNameEverNewPartitions() {
+        budget.setLimits(new ThreadBudget.Limits(0, 0, Long.MAX_VALUE));
+        for (int partitionHash = 1; partitionHash <= 2 * RunawayThrottle.BURST_COUNT + 1; partitionHash++) {
+            assertTrue(tryExecute("runaway", partitionHash, true));
+        }
+
+        for (int partitionHash = 100; partitionHash < 110; partitionHash++) {
+            assertTrue(tryExecute("runaway", -partitionHash, false));
+            assertTrue(tryRunUntilAborted(partitionHash));
+            assertFalse(tryExecute("runaway", partitionHash, false));
+        }
+
+        // Each trial has used at least MAX_TRIAL_CPU_NS, which costs ten times as much of a burst of 1 s.
+        int trialCount = 0;
+        while (tryRunUntilAborted(1000 + trialCount) && trialCount < 1000) {
+            trialCount++;
+        }
+        assertTrue(trialCount < 250, "trialCount=" + trialCount);
+    }
+
+    /** Returns false if the execution is refused. The clock advances too little for the bucket of timeouts to get a token. */
+    private boolean tryRunUntilAborted(long partitionHash) {
+        try {
+            budget.beginExecution(1, "runaway", Phase.BODY, partitionHash);
+            nowNs += RunawayThrottle.MAX_TRIAL_CPU_NS + 1;
+            assertThrows(ResourceLimitError.class, () -> {
+                for (int step = 0; step < 10_000_000; step++) {
+                    budget.countStep();
+                }
+            });
+            assertTrue(budget.hasAbortedTrial());
+            return true;
+        } catch (FunctionRefusedException _) {
+            return false;
+        } finally {
+            budget.endExecution();
+        }
     }
 
     private boolean tryExecute(String functionName, boolean timesOut) {

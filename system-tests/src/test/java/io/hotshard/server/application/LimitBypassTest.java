@@ -1,0 +1,238 @@
+package io.hotshard.server.application;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.management.ThreadMXBean;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Result;
+import io.hotshard.api.Since;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.json.RecordJson;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Functions that reach other threads, wait, or allocate in one instruction or JDK call. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class LimitBypassTest {
+    record Item(int id, @Since(1) int count) {}
+
+    record Items(List<Item> items) {}
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    private static final CounterJar JAR = CounterJar.BASE
+            .replaceCode(
+                    "import java.util.*;",
+                    "import java.util.*; import java.util.concurrent.*; import java.util.stream.*; import java.io.*;")
+            .replaceCode("public enum Color", """
+                    static final List<Integer> NUMBERS = IntStream.range(0, 2000).boxed().toList();
+                    static final Set<Thread> THREADS = Collections.synchronizedSet(new HashSet<>());
+                    static int recordThread(int value) { THREADS.add(Thread.currentThread()); recurse(10, 2); return value; }
+                    static void check(boolean condition) { if (!condition) throw new AssertionError(); }
+                    static class Numbers extends ArrayList<Integer> {
+                        Numbers() { super(NUMBERS); }
+                        public boolean removeAll(Collection<?> other) { return ((List<?>) other).get(1).equals(1); }
+                    }
+                    static class Sum extends RecursiveTask<Integer> {
+                        final int depth;
+                        Sum(int depth) { this.depth = depth; }
+                        protected Integer compute() {
+                            if (depth == 0) return recordThread(1);
+                            Sum left = new Sum(depth - 1), right = new Sum(depth - 1);
+                            switch (depth % 4) {
+                                case 0 -> invokeAll(left, right);
+                                case 1 -> invokeAll(List.of(left, right));
+                                case 2 -> invokeAll(new Sum[] {left, right});
+                                default -> { left.fork(); right.fork(); }
+                            }
+                            return left.join() + right.join();
+                        }
+                    }
+                    public enum Color""");
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "StreamSupport.stream(NUMBERS.spliterator(), true).forEach(Counters::recordThread);",
+                "StreamSupport.intStream(Arrays.spliterator(new int[2000]), true).forEach(Counters::recordThread);",
+                "new Numbers().parallelStream().forEach(Counters::recordThread);",
+                "check(NUMBERS.stream().gather(Gatherers.mapConcurrent(2, Counters::recordThread)).toList().equals(NUMBERS));",
+                "var map = new ConcurrentHashMap<Integer, Integer>(); NUMBERS.forEach(n -> map.put(n, 1));"
+                        + " check(map.reduceValuesToLong(1, Counters::recordThread, 0, Long::sum) == 2000);",
+                "check(new Sum(11).invoke() == 2048);"
+            })
+    void runsParallelOperationOnCallingThread(String statements) throws IOException {
+        assertSucceeds(statements + "check(THREADS.equals(Set.of(Thread.currentThread())));");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "new DelayQueue<>().take();",
+                "new DelayQueue<>().poll(1, TimeUnit.DAYS);",
+                "new PipedInputStream(new PipedOutputStream()).read();"
+            })
+    void interruptsWait(String statement) throws IOException {
+        Catalog catalog = loadFunction("try { " + statement + " } catch (Exception e) {}");
+
+        assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
+        assertFalse(Thread.currentThread().isInterrupted());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Object array = new int[700][700][100];",
+                "Object array = new long[70][70][70][70];",
+                "Object array = new byte[20_000_000][0];",
+                "Object array = new byte[6000][6000][][];",
+                "java.lang.reflect.Array.newInstance(long.class, 30_000_000);",
+                "java.lang.reflect.Array.newInstance(int.class, 700, 700, 100);",
+                "Arrays.copyOfRange(new long[1], 0, 30_000_000);",
+                "new ByteArrayOutputStream(200_000_000);",
+                "new BufferedReader(new StringReader(\"\"), 100_000_000);",
+                "new BitSet().set(2_000_000_000);",
+                "new BitSet(2_000_000_000);",
+                "java.nio.LongBuffer.allocate(30_000_000);",
+                "java.nio.ByteBuffer.allocateDirect(200_000_000);",
+                "new ArrayList<>().ensureCapacity(50_000_000);",
+                "HashMap.newHashMap(50_000_000).put(1, 1);",
+                "new PriorityQueue<Long>(50_000_000, Long::compare);",
+                "\"a\".repeat(1000).repeat(200_000);",
+                "new StringBuilder().repeat(\"ab\", 100_000_000);",
+                "new StringBuilder().setLength(200_000_000);",
+                "\"a\\n\".repeat(1000).indent(200_000);",
+                "\"a\".repeat(1000).replace(\"a\", \"b\".repeat(200_000));",
+                "String.join(\"b\".repeat(200_000), Collections.nCopies(1000, \"\"));",
+                "String.format(\"%200000000d\", 1);",
+                "new ArrayList<>(Collections.nCopies(50_000_000, 1));"
+            })
+    void refusesAllocationBeforeItOccurs(String statements) throws IOException {
+        Catalog catalog = loadFunction(statements);
+        long initialBytes = THREADS.getCurrentThreadAllocatedBytes();
+
+        assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
+
+        long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - initialBytes;
+        assertTrue(allocatedBytes < 64 << 20, "allocatedBytes=" + allocatedBytes);
+    }
+
+    /** An array of all elements would exceed the JVM's limit, which is an OutOfMemoryError or IllegalArgumentException. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "IntStream.range(0, Integer.MAX_VALUE).toArray();",
+                "LongStream.range(0, Integer.MAX_VALUE).boxed().toList();",
+                "new Random(1).doubles(Integer.MAX_VALUE).sorted().findFirst();",
+                "Collections.nCopies(Integer.MAX_VALUE, 1).stream().toList();",
+                "Collections.nCopies(Integer.MAX_VALUE, 1).stream().collect(Collectors.toSet());"
+            })
+    void interruptsStreamOfKnownSize(String statements) throws IOException {
+        Catalog catalog = loadFunction(statements);
+
+        assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "java.math.BigInteger.TEN.pow(20_000_000);",
+                "new java.math.BigDecimal(\"1e99999999\").setScale(2);"
+            })
+    void failsCallThatCatchesRefusedEstimate(String statement) throws IOException {
+        Catalog catalog = loadFunction("try { " + statement + " } catch (Error e) {}");
+
+        assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
+    }
+
+    @Test
+    void preservesResultsOfChargedCalls() throws IOException {
+        assertSucceeds("""
+                long[][][] cube = new long[2][3][4];
+                check(cube.length == 2 && cube[1].length == 3 && cube[1][2].length == 4);
+                check(Arrays.equals(Arrays.copyOfRange(new int[] {1, 2}, 1, 3), new int[] {2, 0}));
+                check(String.format("%2$3d%%999999999 %1$s", "a", 7).equals("  7%999999999 a"));
+                check(("a" + "c".repeat(99_999)).replace("a", "b".repeat(99_999)).length() == 199_998);
+                check("ab".repeat(1000).replace("", "c".repeat(3000)).length() == 6_005_000);
+                BitSet bits = new BitSet();
+                bits.set(2_000_000_000, false);
+                bits.set(3, 5);
+                check(bits.cardinality() == 2);
+                List<String> copies = Collections.nCopies(1000, null);
+                check(copies.equals(Arrays.asList(new String[1000])) && copies.contains(null));
+                check(copies.toArray(String[]::new).length == 1000 && copies.stream().count() == 1000);
+                check(new Random(1).ints(10).toArray().length == 10);
+                """);
+    }
+
+    @Test
+    void passesListToApplicationsOwnCollection() throws IOException {
+        assertSucceeds("List<Integer> numbers = new Numbers(); check(numbers.removeAll(NUMBERS));");
+    }
+
+    /** The loop around the codec is not instrumented, so only the codec's own steps can end it. */
+    @Test
+    void interruptsEncodingOfAppendedNestedField() throws IOException {
+        Catalog catalog = loadFunction("");
+        Result<Items> result = Result.ok(new Items(Collections.nCopies(10_000, new Item(1, 2))));
+        var codec = TransactionFunction.define("list", Item.class, Items.class)
+                .homeIn(PartitionKind.define("item"), Item::id)
+                .reads((_, _) -> result)
+                .getResultCodec();
+
+        catalog.getMonitor().beginExecution(catalog.findFunction("run"), Phase.BODY);
+        try {
+            assertThrows(ResourceLimitError.class, () -> {
+                while (!Thread.currentThread().isInterrupted()) {
+                    codec.encode(result, new ByteWriter());
+                }
+            });
+        } finally {
+            catalog.getMonitor().endExecution();
+        }
+    }
+
+    private Catalog loadFunction(String statements) throws IOException {
+        return JAR.addFunction("run", statements).loadCatalog(directory);
+    }
+
+    /** The limits of an initialization make the result independent of the machine's speed. */
+    private void assertSucceeds(String statements) throws IOException {
+        Catalog catalog = loadFunction(statements);
+        assertEquals(
+                Result.ok(),
+                ExecutionGuard.runInitialization(
+                        getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
+    }
+
+    private static void executeCall(Catalog catalog) {
+        catalog.getMonitor().beginExecution(catalog.findFunction("run"), Phase.BODY);
+        try {
+            var _ = executeBody(catalog.findFunction("run"));
+            catalog.getMonitor().checkLimits();
+        } finally {
+            catalog.getMonitor().endExecution();
+        }
+    }
+
+    private static <A extends Record> Result<?> executeBody(TransactionFunction<A, ?> function) {
+        return function.getBody().execute(null, RecordJson.parseRecord(function.getArgumentType(), "{\"id\": 1}"));
+    }
+}
