@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The memory that loans of large rows take, and that calls finish although it is bounded. */
 final class LinkMemoryTest {
@@ -334,6 +336,34 @@ final class LinkMemoryTest {
             assertTrue(storedBytes >= rowMemoryBytes - callBytes, "storedBytes=" + storedBytes);
             assertEquals(ErrorCode.OVERLOADED, increments.getLast().awaitError().code());
             assertReleased(scenario);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner does not reserve the growth that it grants",
+            withExceptions = AssertionFailedError.class)
+    void refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers() {
+        int rowMemoryBytes = 16 * MIB;
+        try (Scenario scenario = Scenario.startWithRowMemory(rowMemoryBytes)) {
+            HeldFrames returns = scenario.network.holdMessages(Return.class);
+            List<DirectCall> increments = new ArrayList<>();
+            for (int shardId : List.of(HOME, THIRD)) {
+                for (int index = 0; index < CALL_COUNT; index++) {
+                    increments.add(scenario.sendPaddedCall(
+                            INCREMENT, shardId, getRows(scenario, OWNER, increments.size()), ROW_BYTES));
+                }
+                scenario.runForRoundTrip();
+            }
+            returns.releaseFrames();
+            scenario.waitUntil(() -> increments.stream().allMatch(DirectCall::isAnswered));
+
+            long callBytes = (long) ROWS_PER_CALL * ROW_BYTES;
+            // Each borrower may exceed its share by two calls.
+            assertAtMost(
+                    rowMemoryBytes + 4 * callBytes,
+                    callBytes
+                            * increments.stream().filter(DirectCall::hasResult).count());
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
@@ -20,21 +19,14 @@ final class CallReplacements {
             "java/math/BigInteger",
             "java/math/BigDecimal");
 
-    private static final Map<String, Handle> REPLACEMENTS_BY_SIGNATURE = new HashMap<>();
+    private static final Map<String, Method> REPLACEMENTS_BY_SIGNATURE = new HashMap<>();
 
     static {
         for (Class<?> type : List.of(GuardedPatterns.class, GuardedPowers.class)) {
             for (Method method : type.getDeclaredMethods()) {
                 if (Modifier.isPublic(method.getModifiers())) {
                     String descriptor = Type.getMethodDescriptor(method);
-                    REPLACEMENTS_BY_SIGNATURE.put(
-                            method.getName() + descriptor,
-                            new Handle(
-                                    Opcodes.H_INVOKESTATIC,
-                                    Type.getInternalName(type),
-                                    method.getName(),
-                                    descriptor,
-                                    false));
+                    REPLACEMENTS_BY_SIGNATURE.put(method.getName() + descriptor, method);
                 }
             }
         }
@@ -43,7 +35,7 @@ final class CallReplacements {
     private CallReplacements() {}
 
     /** The parameters are those of a call instruction. A subclass's call of its superclass has no replacement. */
-    static @Nullable Handle findReplacement(int opcode, String owner, String name, String descriptor) {
+    static @Nullable Method findReplacement(int opcode, String owner, String name, String descriptor) {
         if (opcode == Opcodes.INVOKESPECIAL || !OWNER_NAMES.contains(owner)) {
             return null;
         }

@@ -1,10 +1,10 @@
 package io.hotshard.server.application;
 
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
@@ -99,9 +99,14 @@ final class GuardInserter extends MethodVisitor {
 
     @Override
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
-        Handle replacement = CallReplacements.findReplacement(opcode, owner, name, descriptor);
+        Method replacement = CallReplacements.findReplacement(opcode, owner, name, descriptor);
         if (replacement != null) {
-            super.visitMethodInsn(Opcodes.INVOKESTATIC, replacement.getOwner(), name, replacement.getDesc(), false);
+            super.visitMethodInsn(
+                    Opcodes.INVOKESTATIC,
+                    Type.getInternalName(replacement.getDeclaringClass()),
+                    name,
+                    Type.getMethodDescriptor(replacement),
+                    false);
             return;
         }
         String method = owner + "." + name + descriptor;

@@ -16,7 +16,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Inserts the calls of the checks that have {@link Precedes}, of {@link AllocationChecks} and of {@link GuardedCollections}, and makes
+ * Inserts the calls of the checks that have {@link Precedes}, of {@link AllocationChecks}, {@link ReflectiveCalls} and of {@link GuardedCollections}, and makes
  * a map's bulk operations sequential. The operands pass through new local variables, which no branch crosses, so the stack map stays valid.
  */
 final class OperandCheckInserter extends MethodVisitor {
@@ -83,16 +83,9 @@ final class OperandCheckInserter extends MethodVisitor {
 
     @Override
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
-        boolean isConstructor = name.equals("<init>");
-        if (OWNER_NAMES.contains(owner) && (!isConstructor || owner.startsWith("java/math/"))) {
-            List<Type> operandTypes = new ArrayList<>(List.of(Type.getArgumentTypes(descriptor)));
-            if (opcode != Opcodes.INVOKESTATIC && !isConstructor) {
-                operandTypes.addFirst(Type.getObjectType(owner));
-            }
-            Method check = findCheck(name, operandTypes);
-            if (check != null) {
-                emitCheck(check, operandTypes);
-            }
+        Method check = findCheck(opcode, owner, name, descriptor);
+        if (check != null) {
+            emitCheck(check, listOperandTypes(opcode, owner, name, descriptor));
         }
         String method = owner + "." + name + descriptor;
         List<Type> argumentTypes = List.of(Type.getArgumentTypes(descriptor));
@@ -104,6 +97,12 @@ final class OperandCheckInserter extends MethodVisitor {
             emitLoads(argumentTypes.subList(0, 3));
             emitStaticCall(AllocationChecks.class, "chargeRange", "(Ljava/lang/Object;II)V");
             emitLoads(argumentTypes);
+        } else if (method.startsWith("java/lang/reflect/Method.invoke(")) {
+            emitMethodSelection(listOperandTypes(opcode, owner, name, descriptor));
+        } else if (method.startsWith("java/lang/reflect/Constructor.newInstance(")) {
+            super.visitInsn(Opcodes.DUP2);
+            emitStaticCall(
+                    ReflectiveCalls.class, "checkConstructor", "(Ljava/lang/reflect/Constructor;[Ljava/lang/Object;)V");
         } else if (COLLECTION_COMPARISON.matcher(method).matches()) {
             emitStaticCall(GuardedCollections.class, "guardOperand", "(Ljava/util/Collection;)Ljava/util/Collection;");
         } else if (BULK_OPERATION.matcher(method).matches()) {
@@ -138,7 +137,20 @@ final class OperandCheckInserter extends MethodVisitor {
         super.visitMaxs(maxStack, addedSlotCount == 0 ? maxLocals : firstFreeSlot + addedSlotCount);
     }
 
-    private static @Nullable Method findCheck(String name, List<Type> operandTypes) {
+    private static List<Type> listOperandTypes(int opcode, String owner, String name, String descriptor) {
+        List<Type> operandTypes = new ArrayList<>(List.of(Type.getArgumentTypes(descriptor)));
+        if (opcode != Opcodes.INVOKESTATIC && !name.equals("<init>")) {
+            operandTypes.addFirst(Type.getObjectType(owner));
+        }
+        return operandTypes;
+    }
+
+    /** The parameters are those of a call instruction. */
+    static @Nullable Method findCheck(int opcode, String owner, String name, String descriptor) {
+        if (!OWNER_NAMES.contains(owner) || (name.equals("<init>") && !owner.startsWith("java/math/"))) {
+            return null;
+        }
+        List<Type> operandTypes = listOperandTypes(opcode, owner, name, descriptor);
         for (int count = operandTypes.size(); count > 0; count--) {
             Method check = CHECKS_BY_SIGNATURE.get(new Signature(name, operandTypes.subList(0, count)));
             if (check != null
@@ -155,6 +167,23 @@ final class OperandCheckInserter extends MethodVisitor {
         emitLoads(operandTypes.subList(0, check.getParameterCount()));
         emitStaticCall(check.getDeclaringClass(), check.getName(), Type.getMethodDescriptor(check));
         emitLoads(operandTypes);
+    }
+
+    /** operandTypes are those of Method.invoke. */
+    private void emitMethodSelection(List<Type> operandTypes) {
+        Type[] parameterTypes = operandTypes.toArray(Type[]::new);
+        emitStores(operandTypes);
+        emitLoads(operandTypes);
+        emitStaticCall(
+                ReflectiveCalls.class,
+                "selectMethod",
+                Type.getMethodDescriptor(operandTypes.getFirst(), parameterTypes));
+        super.visitVarInsn(Opcodes.ALOAD, firstFreeSlot + 1);
+        emitLoads(operandTypes);
+        emitStaticCall(
+                ReflectiveCalls.class,
+                "selectArguments",
+                Type.getMethodDescriptor(operandTypes.getLast(), parameterTypes));
     }
 
     private void emitCharge(SizedAllocation allocation, List<Type> argumentTypes) {

@@ -6,11 +6,14 @@ import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.server.application.RecordGenerator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,6 +47,11 @@ final class CallGenerator {
 
     private static final int MAX_LARGE_BIT_COUNT = 56;
 
+    /** A burst has thousands of pending calls, whose results share the heap with the real node. */
+    private static final int MAX_RESULT_BYTES = 64 << 10;
+
+    private final Set<TransactionFunction<?, ?>> functionsWithLargeResults = new HashSet<>();
+    private final ByteWriter encodedResult = new ByteWriter();
     private final RandomGenerator random = new SplittableRandom(0);
     private final CallCorpus corpus = new CallCorpus(random);
     private final List<TransactionFunction<?, ?>> functions;
@@ -94,17 +102,23 @@ final class CallGenerator {
 
     private <A extends Record, V extends Record> void addCall(
             TransactionFunction<A, V> function, Mutation mutation, List<Call<?, ?>> calls) {
-        A arguments = isFunctionExcluded.test(function.getName()) ? null : generateArguments(function, mutation);
+        A arguments = isFunctionExcluded.test(function.getName()) || functionsWithLargeResults.contains(function)
+                ? null
+                : generateArguments(function, mutation);
         if (arguments != null) {
             calls.add(new Call<>(
                     function, arguments, result -> generateFollowUps(function, mutation, arguments, result)));
         }
     }
 
-    private List<Call<?, ?>> generateFollowUps(
-            TransactionFunction<?, ?> function, Mutation mutation, Record arguments, Result<?> result) {
+    private <V extends Record> List<Call<?, ?>> generateFollowUps(
+            TransactionFunction<?, V> function, Mutation mutation, Record arguments, Result<V> result) {
         List<Call<?, ?>> calls = new ArrayList<>();
-        if (result.isOk()) {
+        encodedResult.clear();
+        function.getResultCodec().encode(result, encodedResult);
+        if (encodedResult.getLength() > MAX_RESULT_BYTES) {
+            functionsWithLargeResults.add(function);
+        } else if (result.isOk()) {
             successCountsByFunction.merge(function, 1L, Long::sum);
             Map<String, Object> bindings = corpus.addCall(function, mutation.bindings, arguments, result.getValue());
             if (random.nextInt(4) == 0) {

@@ -162,6 +162,37 @@ final class LimitBypassTest {
         assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "String.class.getMethod(\"matches\", String.class).invoke(\"a\".repeat(80), \"(.*a){20}b\");",
+                "java.util.regex.Pattern.class.getMethod(\"matches\", String.class, CharSequence.class).invoke(null, \"(.*a){20}b\", \"a\".repeat(80));",
+                "java.math.BigInteger.class.getMethod(\"nextProbablePrime\").invoke(java.math.BigInteger.ONE.shiftLeft(30_000));",
+                "java.math.BigInteger.class.getConstructor(String.class).newInstance(\"7\".repeat(3_000_000));"
+            })
+    void endsLongReflectiveCall(String statement) throws IOException {
+        Catalog catalog = loadFunction("try { " + statement + " } catch (ReflectiveOperationException e) {}");
+
+        assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
+    }
+
+    @Test
+    void preservesResultsOfReflectiveCalls() throws IOException {
+        assertSucceeds("""
+                try {
+                    var matches = String.class.getMethod("matches", String.class);
+                    check(matches.invoke("ab", "a.").equals(true));
+                    check(String.class.getMethod("length").invoke("ab", (Object[]) null).equals(2));
+                    check(Counters.class.getDeclaredMethod("recordThread", int.class).invoke(null, 3).equals(3));
+                    check(java.math.BigInteger.class.getConstructor(String.class).newInstance("12").intValue() == 12);
+                    try { matches.invoke(1, "a"); check(false); } catch (IllegalArgumentException e) {}
+                    try { String.class.getMethod("repeat", int.class).invoke("a"); check(false); } catch (IllegalArgumentException e) {}
+                } catch (ReflectiveOperationException e) {
+                    throw new AssertionError(e);
+                }
+                """);
+    }
+
     @Test
     void preservesResultsOfChargedCalls() throws IOException {
         assertSucceeds("""

@@ -104,6 +104,25 @@ public final class GeneratedWarmUpTest {
     }
 
     @Test
+    void omitsFunctionAfterLargeResult(@TempDir Path directory) throws IOException {
+        Catalog catalog = CounterJar.BASE
+                .replaceCode("public record Selection", "public record Text(String text) {} public record Selection")
+                .insertCode("functions", """
+                        , TransactionFunction.define("readText", Selection.class, Text.class)
+                                .homeIn(KIND, Selection::id)
+                                .reads((context, selection) -> Result.ok(new Text("x".repeat(900_000))))""")
+                .loadCatalog(directory);
+        CallGenerator generator = new CallGenerator(catalog, name -> !name.equals("readText"));
+
+        assertEquals(List.of(), listFollowUps(generator.generateRound().getFirst()));
+        assertEquals(List.of(), generator.generateRound());
+    }
+
+    private static <A extends Record, V extends Record> List<Call<?, ?>> listFollowUps(Call<A, V> call) {
+        return call.followUps().apply(call.function().getBody().execute(null, call.arguments()));
+    }
+
+    @Test
     void endsWithoutQuarantineOrRealRowsIfFunctionBlocks(@TempDir Path directory)
             throws IOException, InterruptedException {
         // The function blocks only after a generated call has written a row.
