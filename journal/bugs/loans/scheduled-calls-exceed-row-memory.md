@@ -12,3 +12,6 @@ add 15 bytes, so that it can change a number, as a refund does.
 **Cost.** The call counts as failing while the owner is full. Grants still reserve nothing, so several borrowers can together exceed the spare memory.
 
 **Test.** `LimitScenarioTest.keepsScheduledCallPendingUntilTheOwnerOfItsRowHasMemoryAgain`.
+
+**Several borrowers (open).** In `LinkMemoryTest.refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers`, two store 25.6 MB in an owner of 16 MiB. Reserving each
+allowance was rejected without a trial: an unavailable borrower with one loan would keep all the spare memory from the others.

@@ -25,3 +25,6 @@ replies faster than it formats them, so beyond 32 MiB of waiting results it answ
 **The first is open.** `-Xms1g` removes it, but adds 512 MiB of resident memory to every node, so that a node would need over 1 GiB besides its rows.
 
 **Tests.** `LargeResultTest` has one for each cause. They check the causes, not the elections.
+
+`-Xms1g` as the default was measured and not adopted. An idle JVM then has 1,077 MiB instead of 563, and its start took 0.15 and 1.4 s instead of 0.1.
+A node that sets only a lower `-Xmx` would no longer start.

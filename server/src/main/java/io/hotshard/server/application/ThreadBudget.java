@@ -190,12 +190,19 @@ final class ThreadBudget {
         }
     }
 
-    /** A thread that is paused, starved or blocked on a monitor has another state. */
+    /**
+     * A thread that is paused, starved or blocked on a monitor has another state. A wait in the server's code, as for its log, is not
+     * the application's. Nor is the loading of a jar limited, since one that is deployed must keep loading.
+     */
     private boolean isApplicationWaiting() {
         Thread.State state = thread.getState();
         return (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING)
+                && functionName != null
                 && Arrays.stream(thread.getStackTrace())
-                        .anyMatch(frame -> ApplicationClassLoader.NAME.equals(frame.getClassLoaderName()));
+                        .filter(frame -> frame.getModuleName() == null)
+                        .limit(1)
+                        .anyMatch(frame -> ApplicationClassLoader.NAME.equals(frame.getClassLoaderName())
+                                || frame.getClassName().equals(SequentialTasks.class.getName()));
     }
 
     /** An initializer that the limits of a call interrupted would leave its class unusable. */

@@ -63,7 +63,9 @@ final class EventStream implements StreamedBody {
             ChannelHandlerContext context,
             UnsentByteLimit.Account account,
             Function<Object, ChannelFuture> lastChunkWriter) {
-        context.channel().config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+        if (context.channel().isOpen()) {
+            context.channel().config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+        }
         EventWriter writer = new EventWriter(context, account);
         int reconnectDelayMs = ThreadLocalRandom.current().nextInt(MIN_RECONNECT_DELAY_MS, MAX_RECONNECT_DELAY_MS);
         writer.writeBytes(("retry: " + reconnectDelayMs + "\n\n").getBytes(US_ASCII));

@@ -363,8 +363,6 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         if (producer != null) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.writeAndFlush(response);
-            // A stopping node does not wait for a body that need not end.
-            admission.finishRequest();
             if (!monitorsPeer) {
                 monitorsPeer = true;
                 DeadPeerDetector.monitorChannel(context.channel());
@@ -376,6 +374,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             } else if (isWatching) {
                 closeNotifyDelayer.releaseInput();
             }
+            // A stopping node does not wait for a body that need not end. After an exception, the caller finishes it.
+            admission.finishRequest();
         } else if (streamed) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.write(response);

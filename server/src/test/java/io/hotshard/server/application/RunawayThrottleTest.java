@@ -10,6 +10,8 @@ import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.FunctionRefusedException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Drives a thread's budget with a simulated clock. */
 final class RunawayThrottleTest {
@@ -79,6 +81,19 @@ final class RunawayThrottleTest {
             trialCount++;
         }
         assertTrue(trialCount < 250, "trialCount=" + trialCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the throttle knows partitions, but not callers",
+            withExceptions = AssertionFailedError.class)
+    void runsCheapCallInPartitionThatTimesOut() {
+        budget.setLimits(new ThreadBudget.Limits(0, 0, Long.MAX_VALUE));
+        for (int index = 0; index <= RunawayThrottle.BURST_COUNT; index++) {
+            boolean _ = tryExecute("runaway", true);
+        }
+
+        assertTrue(tryExecute("runaway", false));
     }
 
     /** Returns false if the execution is refused. The clock advances too little for the bucket of timeouts to get a token. */

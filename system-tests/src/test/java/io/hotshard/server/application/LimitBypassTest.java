@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Functions that reach other threads, wait, or allocate in one instruction or JDK call. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-final class LimitBypassTest {
+public final class LimitBypassTest {
     record Item(int id, @Since(1) int count) {}
 
     record Items(List<Item> items) {}
@@ -66,6 +66,17 @@ final class LimitBypassTest {
 
     @TempDir
     private Path directory;
+
+    /** A jar's function calls this, which stands for the server's log. */
+    public static void waitInServerCode() throws InterruptedException {
+        Thread.sleep(400);
+    }
+
+    @Test
+    void doesNotChargeWaitInServerCode() throws IOException {
+        executeCall(loadFunction("try { " + getClass().getName()
+                + ".waitInServerCode(); } catch (InterruptedException e) { throw new AssertionError(e); }"));
+    }
 
     @ParameterizedTest
     @ValueSource(
