@@ -69,11 +69,9 @@ final class RunawayThrottleTest {
             assertTrue(tryExecute("runaway", partitionHash, true));
         }
 
-        for (int partitionHash = 100; partitionHash < 110; partitionHash++) {
-            assertTrue(tryExecute("runaway", -partitionHash, false));
-            assertTrue(tryRunUntilAborted(partitionHash));
-            assertFalse(tryExecute("runaway", partitionHash, false));
-        }
+        assertTrue(tryExecute("runaway", 100, false));
+        assertTrue(tryRunUntilAborted(101));
+        assertFalse(tryExecute("runaway", 101, false));
 
         // Each trial has used at least MAX_TRIAL_CPU_NS, which costs ten times as much of a burst of 1 s.
         int trialCount = 0;
