@@ -57,7 +57,8 @@ Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, whi
 | `LogSuffix`, and an open follower's `RebuildRequest` | New messages |
 | Log entries above 30 MiB | Its followers refuse them |
 | Loan updates in the feed's pages, and cursor format 2 | A rollback could not continue the cursor |
-| The revision of the paused functions in a shard's metadata | Its leaders would not keep it current |
+| The deletion of an abandoned spare shard's replicas without a check | Its leaders report uncommitted ranges |
+| The revision and names of the paused functions in a shard's metadata | Its leaders would not keep it current |
 | Home records of `byte[]` homes, forwarded home records, and the result tags 0x42 and 0x43 | It would redirect such calls back, and misread such results |
 | A home record's catalog version and key salt, a call's `HomeLink`, the result tag 0x44, and the home rule `constant key TEXT` | It cannot parse them |
 | Format 4 of a backup's manifest and of an archive's blocks, if they cover results of version 3 | It would misread those results |
@@ -71,6 +72,7 @@ Other changes need no version, because 0.4.0 ignores them or never gets them:
 - An archive has the objects `damaged/*` and `cluster-id`, and a backup the attachment `paused-functions.txt`.
 - A shard's directory has the empty file `reached-time-MS`, and an archive the markers `spare-periods/*`.
 - The version of a setting can skip ahead.
+- An unproven abandonment has `initialIncarnations=[0]`, and an archive's stream the trailing field `firstTerm`.
 - A legacy lookup can have the flag `LOOKUP`, and Kafka's offsets two further fields.
 
 The simulator gives each node a version that travels with its frames. Every fourth seed starts at version 1 or 2.

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a receiver on simulated time, with an executor of CALLS_PER_MS and senders that ignore their credit. A call's functionId names its group. */
 final class StreamReceiverTest {
@@ -86,6 +88,7 @@ final class StreamReceiverTest {
     private final StreamReceiver<Connection> queue =
             new StreamReceiver<>(0, MAX_QUEUED_BYTES, functionId -> functionsHaveHighPriority);
     private final SplittableRandom random = new SplittableRandom(1);
+    private IntSupplier otherHashOffsets = () -> random.nextInt(1, 4_096);
     private final Connection connection = new Connection();
     private final BitSet pendingCallIds = new BitSet();
     private final BitSet otherCallIds = new BitSet();
@@ -137,10 +140,19 @@ final class StreamReceiverTest {
     @Test
     void isolatesOtherPartitionsInTheFramesOfAnOverloadedOne() {
         runFor(2_000, ms -> offerFrame(connection, Priority.NORMAL, 10 * CALLS_PER_MS, CALLS_PER_MS / 5));
-        // One call in 4,096 shares the hot partition's slot, so offerFrame avoids that slot.
+        // One partition in 4,096 shares the hot partition's slot, so otherHashOffsets avoids that slot.
         assertEquals(0, other.refusedCount);
         assertAtMost(5, other.maxDelayMs);
         assertEquals(2_000 * CALLS_PER_MS, hot.servedCount + other.servedCount);
+    }
+
+    @Test
+    @ExpectedToFail("PriorityQueues tells partitions apart by 12 bits of their hashes")
+    void isolatesPartitionWithTheSlotOfAnOverloadedOne() {
+        otherHashOffsets = () -> 4_096;
+        runFor(2_000, ms -> offerFrame(connection, Priority.NORMAL, 10 * CALLS_PER_MS, CALLS_PER_MS / 5));
+        assertEquals(0, other.refusedCount);
+        assertAtMost(5, other.maxDelayMs);
     }
 
     @Test
@@ -489,7 +501,7 @@ final class StreamReceiverTest {
         CallFrame.writeHeader(writer, 0, priority, timeoutMs);
         for (int index = 0; index < hotCount + otherCount; index++) {
             int group = index < hotCount ? HOT : OTHER;
-            long partitionHash = HOT_PARTITION + (group == HOT ? 0 : random.nextInt(1, 4_096));
+            long partitionHash = HOT_PARTITION + (group == HOT ? 0 : otherHashOffsets.getAsInt());
             if (group == OTHER) {
                 otherCallIds.set(nextCallId);
             }
