@@ -1,7 +1,7 @@
 # `HIGH` calls of an isolated partition wait behind parked calls
 
 **Open. Found by** a model that traced why `CrowdTest` failed with seed 6. In overload, the refunds' p99 is 350 to 670 ms in the simulator, against a limit of 250.
-On a general shard it stays below 230. bff32d59 has it too. Nothing was measured on real processes.
+On a general shard, the same crowd stays below 230. bff32d59 has it too. Nothing was measured on real processes.
 
 **Cause.** Priorities apply when a call leaves the queue. On an isolated shard every purchase borrows its wallet, so it is parked at once, which
 costs almost nothing. While no refund is queued, the credit windows take that rate for the leader's capacity. In one trace, 10,617 purchases were parked

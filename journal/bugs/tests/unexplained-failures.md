@@ -10,10 +10,13 @@ The test now requires that no link frame goes to a follower, which all 32 nodes 
 
 **`CrowdTest`** failed with seed 6 on bff32d59 too, with a p99 of 666 ms. The controller had isolated the event, so the test slowed a node that no longer led it,
 and met [a defect of isolated shards](../requests/high-priority-calls-wait-behind-parked-calls.md). That now has its own case, and the others run without automatic isolation. Their limits are unchanged.
-CROWD_RESULT
+
+Seeds 1 to 6 then had a highest p99 of 221, 245, **253**, 175, 186 and 213 ms, against the limit of 250. **Seed 3 still fails**, and in it one slowed leader also
+[recovers late](../../measurements/crowds.md#a-slowed-leader-still-recovers-late). One crowd of that seed reaches 288 ms on bff32d59, without any move. The model's stalls of up to 100 ms
+[can follow each other](../requests/high-priority-latency.md#second-fix), which is the probable cause. CI runs seed 1.
 
 **`SystemClockKeyTest`** is unchanged. Over seeds 1 to 30, its three cases kept 81 to 92%, 83 to 93% and 75 to 83% of the baseline, against a limit of 75. The last case, which has the least
-margin, got about 17% on bff32d59 with seed 1. Its calls cannot commit, and hold the partition's lock for a share of the time.
+margin, got about 17% on bff32d59 with seed 1. Its calls cannot commit, and [still take the partition's lock](../loans/clock-key-calls-lock-partition-in-turn.md) between backoffs. The five seeds of CI keep 78 to 81%.
 
 ## Earlier failures
 
