@@ -9,6 +9,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
@@ -57,7 +58,11 @@ final class ReplicaSupervisorTest {
                     if (arguments != null && arguments[arguments.length - 1] instanceof Runnable callback) {
                         callback.run();
                     }
-                    return method.getName().equals("getReplicaFiles") ? replicaFiles : null;
+                    return switch (method.getName()) {
+                        case "getReplicaFiles" -> replicaFiles;
+                        case "getClusterVersion" -> ClusterVersions.V3;
+                        default -> null;
+                    };
                 });
     }
 }
