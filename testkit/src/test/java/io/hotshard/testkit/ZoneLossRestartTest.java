@@ -22,7 +22,7 @@ final class ZoneLossRestartTest {
     @AutoClose
     private static final ScaleScenario SCENARIO = new ScaleScenario(SEED, NODE_COUNT, true);
 
-    private static long gapMs;
+    private static double gapMs;
 
     @BeforeAll
     static void restartLeaderBeforeRepair() {
@@ -43,7 +43,7 @@ final class ZoneLossRestartTest {
         leaderNode.startProcess();
         SCENARIO.runLoad(1, 2);
         assertTrue(SCENARIO.runLoad(1, 1).purchases().getGoodput() > 0, "the sale has not resumed");
-        gapMs = SCENARIO.gaps.takeMaximums().eventGapMs();
+        gapMs = (double) SCENARIO.gaps.takeMaximums().eventGapMs();
         System.out.println("gapMs=" + gapMs);
     }
 
