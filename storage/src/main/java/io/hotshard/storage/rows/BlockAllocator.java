@@ -9,15 +9,13 @@ import static io.hotshard.storage.NativeMemory.setLong;
 
 import io.hotshard.storage.NativeAllocator;
 import io.hotshard.storage.NativeMemory;
-import io.hotshard.storage.Prefaulter;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Allocates uninitialized blocks of native memory, which have no header: the caller passes the size to {@link #free}.
  *
- * <p>A small block comes from a slab, an aligned range that holds blocks of one size class. An empty slab can be reused
- * for any class, which matters because partitions tend to grow through the classes together. Slabs come from chunks,
- * which are kept until {@link #close}, but the pages of empty slabs return to the kernel. A large block comes directly from the C allocator.
+ * <p>A small or medium block comes from a slab, an aligned range that holds blocks of one size class. An empty slab returns
+ * to its {@link SlabPool} and can be reused for another class, which matters because partitions tend to grow through the
+ * classes together. A large block comes directly from the C allocator, and never moves.
  */
 final class BlockAllocator implements AutoCloseable {
     static final int MAX_SMALL_BYTES = 8192;
@@ -27,19 +25,17 @@ final class BlockAllocator implements AutoCloseable {
     /** Every address fits in this many bits. */
     static final int ADDRESS_BITS = 48;
 
-    private static final int GRANULE_BYTES = 16;
+    /** Every address and block size is a multiple of this. */
+    static final int GRANULE_BYTES = 16;
+
     private static final int SLAB_BYTES = 64 * 1024;
-    /** A slab with fewer live bytes is sparse. A full slab of any size class has at least this many. */
-    private static final int MIN_DENSE_SLAB_BYTES = SLAB_BYTES - MAX_SMALL_BYTES;
+    private static final int MEDIUM_SLAB_BYTES = 256 * 1024;
+    /** A slab is sparse if more than this fraction of it is not live. No full slab of any size class is. */
+    private static final int SPARSE_SLAB_DIVISOR = SLAB_BYTES / MAX_SMALL_BYTES;
 
     private static final int MAX_RECENT_COUNT = 16;
     /** Blocks of up to this size move between the stacks and the slabs in groups, so that their cache misses overlap. */
     private static final int MAX_GROUPED_BYTES = 256;
-
-    private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
-    private static final long MAX_CHUNK_BYTES = 16L * 1024 * 1024;
-    /** Beyond one huge page, a chunk is at most this part of all. A node's equal shards map their next chunks together. */
-    private static final int TOTAL_TO_CHUNK_RATIO = 8;
 
     // Slabs and large blocks start with the links of a doubly linked list.
     private static final int NEXT_OFFSET = 0;
@@ -49,61 +45,62 @@ final class BlockAllocator implements AutoCloseable {
     private static final int LIVE_BYTES_OFFSET = 24;
     private static final int SLAB_HEADER_BYTES = 64;
 
+    private static final int MEDIUM_SLAB_USABLE_BYTES = MEDIUM_SLAB_BYTES - SLAB_HEADER_BYTES - MAX_OVERREAD_BYTES;
+
+    /** A gap between large blocks keeps 4 KiB resident on average, which is less than a fifth of this size. */
+    static final int MAX_MEDIUM_BYTES = (MEDIUM_SLAB_USABLE_BYTES / 12) & -GRANULE_BYTES;
+
     private static final int LARGE_BLOCK_LIST = 0;
     private static final int LIST_COUNT = MAX_SMALL_BYTES / GRANULE_BYTES + 1;
-    /** This many empty slabs keep their pages, so that rows which come and go cause no page faults. */
-    private static final int MIN_SPARE_SLAB_COUNT = 64;
-
-    private static final int USED_SLABS_PER_SPARE_SLAB = 64;
 
     /** After LARGE_BLOCK_LIST, index blockBytes / GRANULE_BYTES lists the partly used slabs of that size. */
-    private final long[] listHeads = new long[LIST_COUNT];
+    private final long[] listHeads = new long[MAX_MEDIUM_BYTES / GRANULE_BYTES + 1];
 
     /**
-     * By size class, a stack of freed blocks that their slabs still count as live. Such a block is probably in the
+     * By small size class, a stack of freed blocks that their slabs still count as live. Such a block is probably in the
      * processor's cache, unlike a slab's header: aligned addresses all compete for one cache set.
      */
     private final long[] recentBlocks = new long[LIST_COUNT * MAX_RECENT_COUNT];
 
     private final int[] recentCounts = new int[LIST_COUNT];
-    private final LongArrayList chunks = new LongArrayList();
-    /** A stack, of which the first releasedSlabCount have no pages. */
-    private final LongArrayList emptySlabs = new LongArrayList();
+    private final SlabPool smallSlabs = new SlabPool(SLAB_BYTES, true);
+    /** Not prefaulted, since a store with few medium blocks uses only the start of each slab. */
+    private final SlabPool mediumSlabs = new SlabPool(MEDIUM_SLAB_BYTES, false);
 
-    private int releasedSlabCount;
-    /** The slabs that are not empty, and the large blocks. */
-    private long residentBytes;
-
-    private long totalChunkBytes;
-    private long nextSlab;
-    private long chunkEnd;
-    private long spareChunk;
-    private long chunkBytes = MIN_CHUNK_BYTES;
+    private long largeBlockBytes;
     private long usedBytes;
     private boolean movesAllBlocks;
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** Returns the usable size of a block of byteCount bytes. There are 8 small size classes per power of two. */
+    /**
+     * Returns the usable size of a block of byteCount bytes. There are 8 small size classes per power of two, and one
+     * medium class for each number of blocks in a slab.
+     */
     static int roundUpSize(int byteCount) {
-        int step = byteCount > MAX_SMALL_BYTES
-                ? GRANULE_BYTES
-                : Math.max(GRANULE_BYTES, Integer.highestOneBit(byteCount) >> 3);
-        return (byteCount + step - 1) & -step;
+        if (byteCount <= MAX_SMALL_BYTES) {
+            int step = Math.max(GRANULE_BYTES, Integer.highestOneBit(byteCount) >> 3);
+            return (byteCount + step - 1) & -step;
+        }
+        int alignedBytes = (byteCount + GRANULE_BYTES - 1) & -GRANULE_BYTES;
+        return alignedBytes > MAX_MEDIUM_BYTES
+                ? alignedBytes
+                : (MEDIUM_SLAB_USABLE_BYTES / (MEDIUM_SLAB_USABLE_BYTES / alignedBytes)) & -GRANULE_BYTES;
     }
 
     long getUsedBytes() {
         return usedBytes;
     }
 
+    /** Returns the size of the slabs that are not empty, and of the large blocks. */
     long getResidentBytes() {
-        return residentBytes;
+        return smallSlabs.getAllocatedBytes() + mediumSlabs.getAllocatedBytes() + largeBlockBytes;
     }
 
     long allocate(int byteCount) {
         int blockBytes = roundUpSize(byteCount);
-        long block = blockBytes <= MAX_SMALL_BYTES ? allocateSmall(blockBytes) : allocateLarge(blockBytes);
+        long block = blockBytes <= MAX_SMALL_BYTES ? allocateSmall(blockBytes) : allocateMediumOrLarge(blockBytes);
         usedBytes += blockBytes;
         return block;
     }
@@ -121,9 +118,11 @@ final class BlockAllocator implements AutoCloseable {
         usedBytes -= blockBytes;
         if (blockBytes <= MAX_SMALL_BYTES) {
             freeSmall(block, blockBytes);
+        } else if (blockBytes <= MAX_MEDIUM_BYTES) {
+            returnToSlab(block, blockBytes / GRANULE_BYTES, blockBytes);
         } else {
             freeLarge(block - LARGE_HEADER_BYTES);
-            residentBytes -= blockBytes;
+            largeBlockBytes -= blockBytes;
         }
     }
 
@@ -148,8 +147,7 @@ final class BlockAllocator implements AutoCloseable {
     long compactBlock(long block, int byteCount) {
         int blockBytes = roundUpSize(byteCount);
         int listIndex = blockBytes / GRANULE_BYTES;
-        long slab = block & -SLAB_BYTES;
-        if (blockBytes > MAX_SMALL_BYTES || !(movesAllBlocks || shouldEmptySlab(slab, listIndex))) {
+        if (blockBytes > MAX_MEDIUM_BYTES || !(movesAllBlocks || shouldEmptySlab(block, listIndex, blockBytes))) {
             return block;
         }
         long target = takeFromSlab(listIndex, blockBytes);
@@ -158,11 +156,14 @@ final class BlockAllocator implements AutoCloseable {
         return target;
     }
 
-    private boolean shouldEmptySlab(long slab, int listIndex) {
-        return slab != listHeads[listIndex] && getInt(slab + LIVE_BYTES_OFFSET) < MIN_DENSE_SLAB_BYTES;
+    private boolean shouldEmptySlab(long block, int listIndex, int blockBytes) {
+        int slabBytes = getSlabBytes(blockBytes);
+        long slab = block & -slabBytes;
+        return slab != listHeads[listIndex]
+                && getInt(slab + LIVE_BYTES_OFFSET) < slabBytes - slabBytes / SPARSE_SLAB_DIVISOR;
     }
 
-    /** For tests, whose small stores have few sparse slabs: makes {@link #compactBlock} move every small block. */
+    /** For tests, whose small stores have few sparse slabs: makes {@link #compactBlock} move every block of a slab. */
     void setMovesAllBlocks(boolean movesAllBlocks) {
         this.movesAllBlocks = movesAllBlocks;
     }
@@ -182,10 +183,10 @@ final class BlockAllocator implements AutoCloseable {
         while (listHeads[LARGE_BLOCK_LIST] != NULL) {
             freeLarge(listHeads[LARGE_BLOCK_LIST]);
         }
-        chunks.forEachOrderedLong(NativeAllocator::free);
-        chunks.clear();
+        smallSlabs.close();
+        mediumSlabs.close();
         usedBytes = 0;
-        residentBytes = 0;
+        largeBlockBytes = 0;
     }
 
     private long allocateSmall(int blockBytes) {
@@ -210,7 +211,7 @@ final class BlockAllocator implements AutoCloseable {
 
     private long takeFromSlab(int listIndex, int blockBytes) {
         if (listHeads[listIndex] == NULL) {
-            addToList(listIndex, allocateSlab());
+            addToList(listIndex, allocateSlab(blockBytes));
         }
         long slab = listHeads[listIndex];
         int liveBytes = getInt(slab + LIVE_BYTES_OFFSET);
@@ -248,7 +249,7 @@ final class BlockAllocator implements AutoCloseable {
     }
 
     private void returnToSlab(long block, int listIndex, int blockBytes) {
-        long slab = block & -SLAB_BYTES;
+        long slab = block & -getSlabBytes(blockBytes);
         int liveBytes = getInt(slab + LIVE_BYTES_OFFSET);
         setLong(block, getLong(slab + FREE_BLOCK_OFFSET));
         setLong(slab + FREE_BLOCK_OFFSET, block);
@@ -257,71 +258,44 @@ final class BlockAllocator implements AutoCloseable {
             addToList(listIndex, slab);
         } else if (liveBytes == blockBytes) {
             removeFromList(listIndex, slab);
-            freeSlab(slab);
+            getSlabPool(blockBytes).freeSlab(slab);
         }
     }
 
-    private void freeSlab(long slab) {
-        residentBytes -= SLAB_BYTES;
-        emptySlabs.addLong(slab);
-        long spareSlabCount = MIN_SPARE_SLAB_COUNT + residentBytes / SLAB_BYTES / USED_SLABS_PER_SPARE_SLAB;
-        while (emptySlabs.size() - releasedSlabCount > spareSlabCount) {
-            NativeAllocator.releasePages(emptySlabs.getLong(releasedSlabCount++), SLAB_BYTES);
-        }
+    private static int getSlabBytes(int blockBytes) {
+        return blockBytes <= MAX_SMALL_BYTES ? SLAB_BYTES : MEDIUM_SLAB_BYTES;
+    }
+
+    private SlabPool getSlabPool(int blockBytes) {
+        return blockBytes <= MAX_SMALL_BYTES ? smallSlabs : mediumSlabs;
     }
 
     private static boolean isSlabFull(int liveBytes, int blockBytes) {
-        return SLAB_HEADER_BYTES + liveBytes + blockBytes > SLAB_BYTES - MAX_OVERREAD_BYTES;
+        return SLAB_HEADER_BYTES + liveBytes + blockBytes > getSlabBytes(blockBytes) - MAX_OVERREAD_BYTES;
     }
 
-    private long allocateSlab() {
-        residentBytes += SLAB_BYTES;
-        long slab;
-        if (!emptySlabs.isEmpty()) {
-            slab = emptySlabs.removeAt(emptySlabs.size() - 1);
-            releasedSlabCount = Math.min(releasedSlabCount, emptySlabs.size());
-        } else {
-            if (nextSlab == chunkEnd) {
-                advanceChunk();
-            }
-            slab = nextSlab;
-            nextSlab += SLAB_BYTES;
-        }
+    private long allocateSlab(int blockBytes) {
+        long slab = getSlabPool(blockBytes).allocateSlab();
         setLong(slab + FREE_BLOCK_OFFSET, NULL);
         setInt(slab + LIVE_BYTES_OFFSET, 0);
         return slab;
     }
 
-    /** Continues in the spare chunk, and allocates the next, so that its pages are mapped by the time it is needed. */
-    private void advanceChunk() {
-        if (spareChunk == NULL) {
-            allocateSpareChunk();
+    private long allocateMediumOrLarge(int blockBytes) {
+        if (blockBytes <= MAX_MEDIUM_BYTES) {
+            return takeFromSlab(blockBytes / GRANULE_BYTES, blockBytes);
         }
-        nextSlab = spareChunk;
-        chunkEnd = spareChunk + chunkBytes;
-        totalChunkBytes += chunkBytes;
-        if (chunkBytes < Prefaulter.HUGE_PAGE_BYTES || 2 * chunkBytes <= totalChunkBytes / TOTAL_TO_CHUNK_RATIO) {
-            chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
-        }
-        spareChunk = NULL;
-        if (chunkBytes >= Prefaulter.HUGE_PAGE_BYTES) {
-            allocateSpareChunk();
-        }
-    }
-
-    private void allocateSpareChunk() {
-        spareChunk = NativeAllocator.allocateAhead(chunkBytes);
-        chunks.addLong(spareChunk);
-        if ((spareChunk + chunkBytes) >>> ADDRESS_BITS != 0) {
-            throw new IllegalStateException("chunk=" + spareChunk + " exceeds " + ADDRESS_BITS + " bits");
-        }
-    }
-
-    private long allocateLarge(int blockBytes) {
         long header = NativeAllocator.allocate((long) LARGE_HEADER_BYTES + blockBytes, GRANULE_BYTES);
         addToList(LARGE_BLOCK_LIST, header);
-        residentBytes += blockBytes;
+        largeBlockBytes += blockBytes;
+        checkAddress(header + LARGE_HEADER_BYTES);
         return header + LARGE_HEADER_BYTES;
+    }
+
+    static void checkAddress(long address) {
+        if (address >>> ADDRESS_BITS != 0) {
+            throw new IllegalStateException("address=" + address + " exceeds " + ADDRESS_BITS + " bits");
+        }
     }
 
     private void freeLarge(long header) {

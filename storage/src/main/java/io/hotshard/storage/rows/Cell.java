@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * inline:   | length u8 | value |
- * external: | EXTERNAL u8 | address of the value's own block i64 | length i32 |
+ * external: | EXTERNAL u8 | address of the value's own block u48 | length i32 |
  * </pre>
  */
 final class Cell {
@@ -29,7 +29,7 @@ final class Cell {
 
     private static final int EXTERNAL = 255;
     private static final int PAYLOAD_OFFSET = 1;
-    private static final int EXTERNAL_LENGTH_OFFSET = PAYLOAD_OFFSET + Long.BYTES;
+    private static final int EXTERNAL_LENGTH_OFFSET = PAYLOAD_OFFSET + BlockAllocator.ADDRESS_BITS / Byte.SIZE;
     private static final int EXTERNAL_BYTES = EXTERNAL_LENGTH_OFFSET + Integer.BYTES;
 
     private Cell() {}
@@ -58,7 +58,7 @@ final class Cell {
     }
 
     static long getValueAddress(long cell) {
-        return isExternal(cell) ? getLong(cell + PAYLOAD_OFFSET) : cell + PAYLOAD_OFFSET;
+        return isExternal(cell) ? getBlock(cell) : cell + PAYLOAD_OFFSET;
     }
 
     /** Appends the value to output, unless that is null, and returns its length. */
@@ -100,6 +100,7 @@ final class Cell {
     private static long initializeExternal(BlockAllocator allocator, long cell, int length) {
         long address = allocator.allocate(length);
         setUnsignedByte(cell, EXTERNAL);
+        // The length overwrites the two high bytes of address.
         setLong(cell + PAYLOAD_OFFSET, address);
         setInt(cell + EXTERNAL_LENGTH_OFFSET, length);
         return address;
@@ -113,13 +114,17 @@ final class Cell {
 
     /** The cell must be external. */
     static void setValueAddress(long cell, long block) {
-        setLong(cell + PAYLOAD_OFFSET, block);
+        setLong(cell + PAYLOAD_OFFSET, getLong(cell + PAYLOAD_OFFSET) - getBlock(cell) + block);
+    }
+
+    private static long getBlock(long cell) {
+        return getLong(cell + PAYLOAD_OFFSET) & ((1L << BlockAllocator.ADDRESS_BITS) - 1);
     }
 
     /** Frees the block of an external value. */
     static void freeValue(BlockAllocator allocator, long cell, int valueLength) {
         if (isExternal(cell)) {
-            allocator.free(getLong(cell + PAYLOAD_OFFSET), valueLength);
+            allocator.free(getBlock(cell), valueLength);
         }
     }
 }

@@ -79,6 +79,12 @@ final class DensePage {
                 & (TrieKey.RADIX - 1);
     }
 
+    /** Stores the key that ends in digit in key, and returns that. */
+    static TrieKey loadKey(long page, int digit, TrieKey key) {
+        key.loadPrefix(Subtree.getAddress(page)).setLastDigit(Subtree.getPosition(page), digit);
+        return key;
+    }
+
     static boolean hasFreeBytes(long page, int byteCount) {
         return getUsedBytes(page) + byteCount <= getField(page, CAPACITY_OFFSET);
     }
@@ -137,18 +143,19 @@ final class DensePage {
         setField(page, GARBAGE_BYTES_OFFSET, getField(page, GARBAGE_BYTES_OFFSET) + byteCount);
     }
 
-    /** Returns the word of a copy without unused space if this page has too much, or EMPTY if it has no rows. */
-    static long releaseSpace(BlockAllocator allocator, long page) {
-        if (getRowCount(page) == 0) {
-            freePage(allocator, page);
-            return Subtree.EMPTY;
-        }
-        return isOversized(page, getLiveBytes(page)) ? reallocatePage(allocator, page, getLiveBytes(page)) : page;
+    /** Returns the word of a copy without garbage, and with the least capacity that leaves freeBytes. */
+    static long shrinkPage(BlockAllocator allocator, long page, int freeBytes) {
+        return reallocatePage(allocator, page, getLiveBytes(page) + freeBytes);
     }
 
-    /** Returns whether {@link #releaseSpace} would keep the page after the removal of a cell. */
+    /** Returns whether the page need not shrink after the removal of a cell. */
     static boolean canRemoveInPlace(long page, int cellBytes) {
-        return getRowCount(page) > 1 && !isOversized(page, getLiveBytes(page) - cellBytes);
+        return getRowCount(page) > 1 && canAddGarbage(page, cellBytes);
+    }
+
+    /** Returns whether the page need not shrink after byteCount of its live bytes become garbage. */
+    static boolean canAddGarbage(long page, int byteCount) {
+        return !isOversized(page, getLiveBytes(page) - byteCount);
     }
 
     private static boolean isOversized(long page, int liveBytes) {
@@ -205,7 +212,7 @@ final class DensePage {
         return getUnsignedByte(Subtree.getAddress(page) + ROW_COUNT_OFFSET);
     }
 
-    private static int getLiveBytes(long page) {
+    static int getLiveBytes(long page) {
         return getUsedBytes(page) - getField(page, GARBAGE_BYTES_OFFSET);
     }
 

@@ -7,8 +7,7 @@ import static io.hotshard.storage.NativeMemory.getUnsignedByte;
 import static io.hotshard.storage.NativeMemory.setLong;
 import static io.hotshard.storage.NativeMemory.setUnsignedByte;
 import static io.hotshard.storage.NativeMemory.setUnsignedShort;
-
-import org.agrona.BitUtil;
+import static io.hotshard.storage.rows.BlockAllocator.GRANULE_BYTES;
 
 /**
  * Operates on a block of up to eight cache lines with rows in key order. It has no header, since its {@link Subtree}
@@ -38,7 +37,7 @@ final class Leaf {
     }
 
     static int getCapacity(long leaf) {
-        return ((int) (leaf >>> LINE_COUNT_SHIFT) & 0xF) * CACHE_LINE_BYTES;
+        return ((int) (leaf >>> LINE_COUNT_SHIFT) & 0xF) * CACHE_LINE_BYTES + ((int) leaf & 0xF) * GRANULE_BYTES;
     }
 
     /** Returns the address that follows the last row. */
@@ -72,7 +71,7 @@ final class Leaf {
 
     /**
      * Moves the rows from offset on by distance, which opens a gap or overwrites the bytes before them. Returns the
-     * leaf's new word. Its block has capacity bytes, a multiple of the cache line.
+     * leaf's new word. Its block has capacity bytes, a result of {@link #roundUpCapacity}.
      */
     static long moveRows(BlockAllocator allocator, long leaf, int offset, int distance, int capacity) {
         int usedBytes = getUsedBytes(leaf);
@@ -100,7 +99,7 @@ final class Leaf {
     }
 
     static int roundUpCapacity(int byteCount) {
-        return BitUtil.align(byteCount, CACHE_LINE_BYTES);
+        return BlockAllocator.roundUpSize(byteCount);
     }
 
     static int measureRowBytes(TrieKey key, int cellBytes) {
@@ -200,6 +199,7 @@ final class Leaf {
         return Subtree.LEAF_TAG
                 | (long) (capacity / CACHE_LINE_BYTES) << LINE_COUNT_SHIFT
                 | (long) usedBytes << USED_SHIFT
-                | address;
+                | address
+                | (capacity % CACHE_LINE_BYTES / GRANULE_BYTES);
     }
 }

@@ -17,8 +17,12 @@ final class RowCompactor {
 
     private static final long TOLERATED_GAP_BYTES = 8L << 20;
     private static final long MIN_STEP_BYTES = 256L << 10;
-    private static final long MAX_STEP_BYTES = 4L << 20;
-    /** A step is longer by this multiple of the growth of resident memory, so that a pass keeps up with writes. */
+    /** The growth before a pass's first step can be that of loading a whole checkpoint. */
+    private static final long MAX_FIRST_STEP_BYTES = 4L << 20;
+    /**
+     * A step is longer by this multiple of the growth of resident memory, without a limit. The next writes wait for the
+     * step, so they cannot create gaps faster than a pass frees them.
+     */
     private static final int GROWTH_MULTIPLIER = 8;
     /** The work of a cache miss, in copied bytes. */
     private static final int MIN_BLOCK_WORK_BYTES = 256;
@@ -48,7 +52,8 @@ final class RowCompactor {
     boolean compactIfFragmented() {
         if (needsStep()) {
             long growthBytes = Math.max(0, allocator.getResidentBytes() - previousResidentBytes);
-            advancePass(Math.min(MIN_STEP_BYTES + GROWTH_MULTIPLIER * growthBytes, MAX_STEP_BYTES));
+            long workBytes = MIN_STEP_BYTES + GROWTH_MULTIPLIER * growthBytes;
+            advancePass(isPassRunning ? workBytes : Math.min(workBytes, MAX_FIRST_STEP_BYTES));
         }
         previousResidentBytes = allocator.getResidentBytes();
         return needsStep();
@@ -167,7 +172,7 @@ final class RowCompactor {
     }
 
     private long compactBlock(long block, int byteCount) {
-        remainingWorkBytes -= Math.clamp(byteCount, MIN_BLOCK_WORK_BYTES, BlockAllocator.MAX_SMALL_BYTES);
+        remainingWorkBytes -= Math.clamp(byteCount, MIN_BLOCK_WORK_BYTES, BlockAllocator.MAX_MEDIUM_BYTES);
         return allocator.compactBlock(block, byteCount);
     }
 }

@@ -6,7 +6,7 @@ package io.hotshard.storage.rows;
  * <pre>
  * {@link TrieNode}:  | 10 | 0: 6 bits | position: 8 bits | address: 48 bits |
  * {@link DensePage}: | 00 | 0: 6 bits | position: 8 bits | address: 48 bits |
- * {@link Leaf}:      | 01 | capacity in cache lines: 4 bits | usedBytes: 10 bits | address: 48 bits |
+ * {@link Leaf}:      | 01 | capacity / 64: 4 bits | usedBytes: 10 bits | address / 16: 44 bits | capacity % 64 / 16: 4 bits |
  * </pre>
  */
 final class Subtree {
@@ -27,7 +27,7 @@ final class Subtree {
     }
 
     static long getAddress(long subtree) {
-        return subtree & ((1L << BlockAllocator.ADDRESS_BITS) - 1);
+        return subtree & ((1L << BlockAllocator.ADDRESS_BITS) - BlockAllocator.GRANULE_BYTES);
     }
 
     /** Returns the position of the {@link TrieKey} digit by which a node or a page is indexed. */

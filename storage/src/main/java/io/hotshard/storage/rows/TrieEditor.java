@@ -9,11 +9,17 @@ import org.agrona.BitUtil;
 /**
  * Inserts, resizes and removes the row at a {@link RowCursor}, and chooses the trie's shape. A partition starts with one
  * {@link Leaf}. A full leaf splits at the first digit in which its keys differ, or becomes a {@link DensePage} if that
- * is a key's last digit. Blocks shrink with their rows, so they are never merged.
+ * is a key's last digit. Blocks shrink with their rows, so they are never merged. A page with few rows becomes a leaf again.
  */
 final class TrieEditor {
     /** Beyond this size a leaf grows by two cache lines at a time, because each growth copies all of it. */
     private static final int MAX_TIGHT_LEAF_BYTES = 4 * CACHE_LINE_BYTES;
+
+    /** A leaf shrinks with its rows once its unused capacity exceeds this fraction of them. */
+    private static final int UNUSED_LEAF_DIVISOR = 5;
+
+    /** A leaf with up to this many rows gets no spare capacity, since many partitions never have more. */
+    private static final int MAX_EXACT_LEAF_ROW_COUNT = 2;
 
     private final BlockAllocator allocator;
     private final DensityTracker densities;
@@ -82,7 +88,8 @@ final class TrieEditor {
         if (usedBytes + rowBytes > Leaf.MAX_BYTES) {
             return NULL;
         }
-        long grownLeaf = Leaf.moveRows(allocator, leaf, usedBytes, 0, chooseLeafCapacity(usedBytes + rowBytes));
+        long grownLeaf =
+                Leaf.moveRows(allocator, leaf, usedBytes, 0, chooseLeafCapacity(usedBytes + rowBytes, rowBytes));
         return appendToRootLeaf(entry, grownLeaf, rowBytes);
     }
 
@@ -132,11 +139,10 @@ final class TrieEditor {
         if (cellBytes == oldCellBytes) {
             return cell;
         } else if (Subtree.isLeaf(subtree)) {
-            cursor.setSubtree(
-                    removeFromLeaf(subtree, Leaf.measureRowBytes(key, oldCellBytes), Leaf.getCapacity(subtree)));
+            cursor.setSubtree(removeFromLeaf(
+                    subtree, Leaf.measureRowBytes(key, oldCellBytes), Leaf.measureRowBytes(key, cellBytes)));
         } else if (cellBytes < oldCellBytes) {
-            DensePage.addGarbage(subtree, oldCellBytes - cellBytes);
-            return cell;
+            return shortenPageCell(subtree, cell, cellBytes);
         } else {
             DensePage.removeCell(subtree, key, oldCellBytes);
             return appendToPage(subtree, cellBytes);
@@ -144,19 +150,71 @@ final class TrieEditor {
         return insertCell(cellBytes);
     }
 
+    private long shortenPageCell(long page, long cell, int cellBytes) {
+        int oldCellBytes = Cell.getBytes(cell);
+        if (DensePage.canAddGarbage(page, oldCellBytes - cellBytes)) {
+            DensePage.addGarbage(page, oldCellBytes - cellBytes);
+            return cell;
+        }
+        DensePage.removeCell(page, key, oldCellBytes);
+        long shrunkPage = DensePage.shrinkPage(allocator, page, cellBytes);
+        cursor.replacePage(shrunkPage);
+        return DensePage.appendCell(shrunkPage, key, cellBytes);
+    }
+
     /** Removes the row whose cell the cursor found. */
     void removeCell(long cell) {
         long subtree = cursor.getSubtree();
         if (Subtree.isLeaf(subtree)) {
-            int rowBytes = Leaf.measureRowBytes(key, Cell.getBytes(cell));
-            int capacity = Leaf.getCapacity(subtree);
-            int minCapacity = Leaf.roundUpCapacity(Leaf.getUsedBytes(subtree) - rowBytes);
-            cursor.setSubtree(removeFromLeaf(subtree, rowBytes, 2 * minCapacity < capacity ? minCapacity : capacity));
+            cursor.setSubtree(removeFromLeaf(subtree, Leaf.measureRowBytes(key, Cell.getBytes(cell)), 0));
         } else {
-            DensePage.removeCell(subtree, key, Cell.getBytes(cell));
-            cursor.replacePage(DensePage.releaseSpace(allocator, subtree));
+            removeFromPage(subtree, Cell.getBytes(cell));
         }
         cursor.removeSubtreeIfEmpty(allocator);
+    }
+
+    /** A page that must shrink becomes a leaf if its rows fit in one, and their keys are smaller than its header. */
+    private void removeFromPage(long page, int cellBytes) {
+        boolean keepsPage = DensePage.canRemoveInPlace(page, cellBytes);
+        DensePage.removeCell(page, key, cellBytes);
+        if (keepsPage) {
+            return;
+        }
+        int leafBytes = measureLeafBytes(page);
+        if (leafBytes <= Math.min(Leaf.MAX_BYTES, DensePage.getLiveBytes(page))) {
+            convertToLeaf(page, leafBytes);
+        } else {
+            cursor.replacePage(DensePage.shrinkPage(allocator, page, 0));
+        }
+    }
+
+    /** Returns the size of a page's rows in a leaf, or any larger number if that exceeds Leaf.MAX_BYTES. */
+    private int measureLeafBytes(long page) {
+        int leafBytes = 0;
+        for (int digit = 0; digit < TrieKey.RADIX && leafBytes <= Leaf.MAX_BYTES; digit++) {
+            long cell = DensePage.getCell(page, digit);
+            if (cell != NULL) {
+                leafBytes += Leaf.measureRowBytes(DensePage.loadKey(page, digit, rowKey), Cell.getBytes(cell));
+            }
+        }
+        return leafBytes;
+    }
+
+    /** A page without rows becomes EMPTY. */
+    private void convertToLeaf(long page, int leafBytes) {
+        long leaf = Leaf.moveRows(allocator, Subtree.EMPTY, 0, leafBytes, Leaf.roundUpCapacity(leafBytes));
+        long row = Subtree.getAddress(leaf);
+        for (int digit = 0; row < Leaf.getEnd(leaf); digit++) {
+            long cell = DensePage.getCell(page, digit);
+            if (cell != NULL) {
+                int rowBytes = Leaf.measureRowBytes(DensePage.loadKey(page, digit, rowKey), Cell.getBytes(cell));
+                copyBytes(cell, Leaf.writeRow(row, rowBytes, rowKey), Cell.getBytes(cell));
+                row += rowBytes;
+            }
+        }
+        cursor.replacePage(Subtree.EMPTY);
+        cursor.setSubtree(leaf);
+        DensePage.freePage(allocator, page);
     }
 
     private long tryInsertIntoLeaf(long leaf, int cellBytes) {
@@ -165,19 +223,30 @@ final class TrieEditor {
         if (requiredBytes > Leaf.MAX_BYTES || !cursor.isOnKeyPath()) {
             return NULL;
         }
-        int capacity =
-                requiredBytes <= Leaf.getCapacity(leaf) ? Leaf.getCapacity(leaf) : chooseLeafCapacity(requiredBytes);
+        int capacity = requiredBytes <= Leaf.getCapacity(leaf)
+                ? Leaf.getCapacity(leaf)
+                : chooseLeafCapacity(requiredBytes, rowBytes);
         long grownLeaf = Leaf.moveRows(allocator, leaf, cursor.getRowOffset(), rowBytes, capacity);
         cursor.setSubtree(grownLeaf);
         return Leaf.writeRow(Subtree.getAddress(grownLeaf) + cursor.getRowOffset(), rowBytes, key);
     }
 
-    private int chooseLeafCapacity(int requiredBytes) {
+    /** Only a leaf of many short rows gets spare capacity, which would rarely hold another long one. */
+    private int chooseLeafCapacity(int requiredBytes, int rowBytes) {
+        if (rowBytes >= CACHE_LINE_BYTES || requiredBytes <= MAX_EXACT_LEAF_ROW_COUNT * rowBytes) {
+            return Math.max(minLeafCapacity, Leaf.roundUpCapacity(requiredBytes));
+        }
         int stepBytes = requiredBytes <= MAX_TIGHT_LEAF_BYTES ? CACHE_LINE_BYTES : 2 * CACHE_LINE_BYTES;
         return Math.max(minLeafCapacity, BitUtil.align(requiredBytes, stepBytes));
     }
 
-    private long removeFromLeaf(long leaf, int rowBytes, int capacity) {
+    /** Removes the cursor's row, and frees the capacity that its replacement of newRowBytes, or 0, does not need. */
+    private long removeFromLeaf(long leaf, int rowBytes, int newRowBytes) {
+        int requiredBytes = Leaf.getUsedBytes(leaf) - rowBytes + newRowBytes;
+        int capacity = Leaf.getCapacity(leaf);
+        if (newRowBytes < rowBytes && (capacity - requiredBytes) * UNUSED_LEAF_DIVISOR > requiredBytes) {
+            capacity = Leaf.roundUpCapacity(requiredBytes);
+        }
         return Leaf.moveRows(allocator, leaf, cursor.getRowOffset() + rowBytes, -rowBytes, capacity);
     }
 

@@ -24,8 +24,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Counts the resident pages of one allocator's blocks, so the rest of the process has no effect. */
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
@@ -36,6 +34,7 @@ final class FreedRowMemoryTest {
     private static final long TOLERATED_GAP_BYTES = 8L << 20;
     private static final int SMALL_ROW_BYTES = 4_000;
     private static final int LARGE_ROW_BYTES = 20_000;
+    private static final int UNMOVABLE_ROW_BYTES = BlockAllocator.MAX_MEDIUM_BYTES + 1;
     private static final String NODE_OPTIONS_PATH = "../server/src/main/resources/server.jvm-options";
     private static final Duration TRIM_TIMEOUT = Duration.ofSeconds(60);
 
@@ -62,6 +61,11 @@ final class FreedRowMemoryTest {
     }
 
     @Test
+    void holdsLittleMoreThanUsedBytesAfterScatteredDeletionsOfUnmovableRows() throws Throwable {
+        assertGapsAreBounded(UNMOVABLE_ROW_BYTES, 4 * TOTAL_BYTES);
+    }
+
+    @Test
     void returnsGapsBetweenLargeRowsWithOnlyTheJvmOptionsOfNode() throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -84,7 +88,7 @@ final class FreedRowMemoryTest {
     public static void main(String[] arguments) throws Throwable {
         FreedRowMemoryTest test = new FreedRowMemoryTest();
         try (BlockAllocator allocator = new BlockAllocator()) {
-            test.createGaps(allocator, LARGE_ROW_BYTES, 16 * TOTAL_BYTES);
+            test.createGaps(allocator, UNMOVABLE_ROW_BYTES, 16 * TOTAL_BYTES);
             long deadlineNs = System.nanoTime() + TRIM_TIMEOUT.toNanos();
             while (test.countResidentBytes() > computeMaxResidentBytes(allocator)
                     && System.nanoTime() - deadlineNs < 0) {
@@ -95,9 +99,6 @@ final class FreedRowMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a gap keeps the pages that it shares with its neighbors",
-            withExceptions = AssertionFailedError.class)
     void holdsLittleMoreThanUsedBytesAfterScatteredDeletionsOfRowsJustAboveSlabLimit() throws Throwable {
         assertGapsAreBounded(BlockAllocator.MAX_SMALL_BYTES + 100, 4 * TOTAL_BYTES);
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.rows.CheckedRowStore.RowKey;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -112,6 +113,37 @@ final class OffHeapRowStoreTest {
                             store.checkDelete(storedKey);
                         }
                     }
+                }
+            }
+            store.checkAndDeleteAll();
+        }
+    }
+
+    /** Pages and leaves shrink, convert to each other and grow again, between checkpoints and steps of compaction. */
+    @ParameterizedTest(name = "{0} seed={1}")
+    @MethodSource("generateCases")
+    void matchesModelWhileRowsAreThinnedAndResized(KeyShape shape, int seed) {
+        SplittableRandom random = new SplittableRandom(37L * seed + shape.ordinal());
+        try (CheckedRowStore store = new CheckedRowStore(random)) {
+            List<RowKey> keys = IntStream.range(0, 1500)
+                    .mapToObj(step -> shape.generateKey(random, step))
+                    .toList();
+            for (int round = 0; round < 12; round++) {
+                int deletionPercent = new int[] {0, 60, 97}[round % 3];
+                int maxLength = new int[] {2, 14, 40, 120}[random.nextInt(4)];
+                for (int step = 0; step < 2 * keys.size(); step++) {
+                    RowKey key = keys.get(random.nextInt(keys.size()));
+                    if (random.nextInt(100) < deletionPercent) {
+                        store.checkDelete(key);
+                    } else {
+                        store.checkPut(key, random.nextInt(random.nextInt(30) == 0 ? 25_000 : maxLength));
+                    }
+                    store.checkGet(keys.get(random.nextInt(keys.size())));
+                    store.checkScanPartition(key, 3);
+                }
+                store.checkScanAll(CheckedRowStore.MIN_KEY, Integer.MAX_VALUE);
+                if (random.nextInt(3) == 0) {
+                    store.reloadRuns();
                 }
             }
             store.checkAndDeleteAll();
@@ -259,7 +291,7 @@ final class OffHeapRowStoreTest {
 
     @Test
     void replacesValuesAcrossAllRepresentations() {
-        int[] lengths = {0, 3, 4, 12, 14, 15, 32, 33, 108, 109, 254, 255, 8192, 8193, 65_536};
+        int[] lengths = {0, 3, 4, 10, 12, 14, 15, 32, 33, 108, 109, 254, 255, 8192, 8193, 21_824, 21_825, 65_536};
         RowKey key = new RowKey(7, 1, 0, 0);
         try (CheckedRowStore store = new CheckedRowStore(new SplittableRandom(1))) {
             for (int oldLength : lengths) {

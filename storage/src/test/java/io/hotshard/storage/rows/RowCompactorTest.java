@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class RowCompactorTest {
     private static final long TOLERATED_GAP_BYTES = 8L << 20;
     private static final int WRITES_PER_STEP = 256;
+    private static final int WRITES_PER_LARGE_BATCH = 4096;
     private static final int MAX_STEP_COUNT = 100_000;
 
     enum KeyShape {
@@ -58,6 +59,21 @@ final class RowCompactorTest {
         checkRows(keys, 1_100);
     }
 
+    /** Each batch writes 4.3 MiB. The bound allows a fifth before a pass, and an eighth during it. */
+    @ParameterizedTest
+    @EnumSource
+    void boundsGapsWhileLargeBatchesResizeRows(KeyShape shape) {
+        List<RowKey> keys = insertRows(shape, 200_000, 1_000);
+        for (int index = 0; index < keys.size(); index++) {
+            putRow(keys.get(index), 1_100);
+            if (index % WRITES_PER_LARGE_BATCH == 0) {
+                store.compactRows();
+                checkResidentBytes(1.35);
+            }
+        }
+        checkRows(keys, 1_100);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "KEYLESS_ROWS, 1000000, 8",
@@ -65,6 +81,8 @@ final class RowCompactorTest {
         "ONE_ROW_PER_PARTITION, 400000, 100",
         "CONSECUTIVE_KEYS, 600000, 100",
         "CONSECUTIVE_KEYS, 10000, 8192",
+        "CONSECUTIVE_KEYS, 10000, 8193",
+        "KEYLESS_ROWS, 5000, 21000",
         "RANDOM_KEYS, 400000, 100"
     })
     void freesGapsAfterScatteredDeletions(KeyShape shape, int rowCount, int valueBytes) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,18 +89,41 @@ final class RowMemorySizingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a leaf shrinks only when half of it is unused",
-            withExceptions = AssertionFailedError.class)
     void releasesUsedBytesOfScatteredDeletionsAmongSparseKeys() {
         assertUsedBytesAfterChange(1_000, (store, key) -> store.delete(0, 1, key, 0, null), 0);
     }
 
     @Test
-    @ExpectedToFail(value = "a shorter value does not shrink its page", withExceptions = AssertionFailedError.class)
     void releasesUsedBytesOfShortenedRows() {
         assertUsedBytesAfterChange(
                 1, (store, key) -> store.put(0, 1, key, 0, new byte[10], 0, 10, null), KEY_BYTES + 10);
+    }
+
+    @ParameterizedTest(name = "valueBytes={0}, keptKeyStride={1}")
+    @CsvSource({"30, 16", "100, 32"})
+    void releasesUsedBytesOfNearlyEmptyPages(int valueBytes, int keptKeyStride) {
+        OffHeapRowStore store = stores.getFirst();
+        byte[] value = new byte[valueBytes];
+        LongStream.range(1, 200_000).forEach(key -> store.put(0, 1, key, 0, value, 0, valueBytes, null));
+
+        LongStream.range(1, 200_000)
+                .filter(key -> key % keptKeyStride != 0)
+                .forEach(key -> store.delete(0, 1, key, 0, null));
+
+        assertUsedBytesWithinBound(store, store.getRowCount() * (KEY_BYTES + valueBytes));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a row in a leaf has 5 further bytes, and a leaf of short rows has spare capacity",
+            withExceptions = AssertionFailedError.class)
+    void staysWithinDocumentedBoundWithShortRowsAndRandomKeys() {
+        OffHeapRowStore store = stores.getFirst();
+        byte[] value = new byte[30];
+
+        new SplittableRandom(1).longs(200_000).forEach(key -> store.put(0, 1, key, 0, value, 0, value.length, null));
+
+        assertUsedBytesWithinBound(store, store.getRowCount() * (KEY_BYTES + value.length));
     }
 
     /** Applies change to a random half of the rows, each of which then has changedRowBytes. Used bytes count against rowMemoryBytes. */
@@ -117,6 +141,10 @@ final class RowMemorySizingTest {
         keys.subList(0, changedRowCount).forEach(key -> change.accept(store, key));
 
         long encodedBytes = (long) changedRowCount * (changedRowBytes + KEY_BYTES + value.length);
+        assertUsedBytesWithinBound(store, encodedBytes);
+    }
+
+    private static void assertUsedBytesWithinBound(RowStore store, long encodedBytes) {
         assertTrue(
                 store.getUsedBytes() <= MAX_ROW_OVERHEAD_FACTOR * encodedBytes,
                 "usedBytes=" + store.getUsedBytes() + " with encodedBytes=" + encodedBytes);

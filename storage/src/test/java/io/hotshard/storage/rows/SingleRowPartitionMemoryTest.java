@@ -6,8 +6,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Checks the memory bound of docs/operate/sizing.md: 1.2 times the encoded rows, and about 50 bytes per partition. */
 final class SingleRowPartitionMemoryTest {
@@ -23,7 +21,6 @@ final class SingleRowPartitionMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a leaf takes whole cache lines", withExceptions = AssertionFailedError.class)
     void staysWithinDocumentedBoundWithKeyedRows() {
         assertMemoryWithinBound(1, 142);
     }
