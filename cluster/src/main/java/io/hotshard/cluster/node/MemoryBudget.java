@@ -73,11 +73,21 @@ public final class MemoryBudget {
      */
     public static MemoryBudget deriveBudget(MemorySizes sizes, int replicaCount, long dataBytes) {
         long maxSocketBytes = deriveSocketBytes(sizes);
-        long availableBytes = Math.max(0, sizes.machineBytes() - sizes.heapBytes() - JVM_BYTES - HTTP_BODY_BYTES);
+        long availableBytes = computeAvailableBytes(sizes.machineBytes(), sizes.heapBytes());
         return new MemoryBudget(
                 deriveHeapBudget(sizes, replicaCount),
                 Math.clamp(availableBytes - dataBytes, FULL_MACHINE_SOCKET_BYTES, maxSocketBytes),
                 maxSocketBytes);
+    }
+
+    /** Returns the largest sum of the limits for rows and request results that fits in machineBytes. */
+    public static long computeMaxDataBytes(long machineBytes, long heapBytes) {
+        return computeAvailableBytes(machineBytes, heapBytes) - FULL_MACHINE_SOCKET_BYTES;
+    }
+
+    /** Returns the memory for rows, request results and the socket pools. */
+    private static long computeAvailableBytes(long machineBytes, long heapBytes) {
+        return Math.max(0, machineBytes - heapBytes - JVM_BYTES - HTTP_BODY_BYTES);
     }
 
     public HeapBudget getHeap() {

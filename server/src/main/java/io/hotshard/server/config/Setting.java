@@ -3,6 +3,7 @@ package io.hotshard.server.config;
 import io.hotshard.cluster.ChangeRetention;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.node.MemoryBudget;
 import io.hotshard.cluster.node.NodeOptions;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.Arrays;
@@ -51,6 +52,7 @@ public enum Setting {
             List.of("relayMinNodeCount", "relayMaxLeafCount", "relayFanIn", "connectAllPeers");
 
     private static final long MIN_RESERVED_MEMORY_BYTES = 1536L << 20;
+    private static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
     private final String key;
     private final long minValue;
@@ -142,10 +144,12 @@ public enum Setting {
         return computeResultMemoryBytes(JvmMemory.readMachineBytes());
     }
 
-    /** The results of four replicas must fit in what the rows, a full heap and the JVM leave. */
+    /** The results of four replicas must fit in what the rows, a full heap, the JVM and the sockets leave. */
     static long computeResultMemoryBytes(long machineMemoryBytes) {
         long maxBytes = ShardOptions.createDefault(0, Long.MAX_VALUE).resultMemoryBytes();
-        return Math.clamp(machineMemoryBytes / 128, maxBytes / 4, maxBytes);
+        long remainingBytes = MemoryBudget.computeMaxDataBytes(machineMemoryBytes, DEFAULT_HEAP_BYTES)
+                - computeRowMemoryBytes(machineMemoryBytes);
+        return Math.clamp(Math.min(machineMemoryBytes / 128, remainingBytes / 4), maxBytes / 4, maxBytes);
     }
 
     /**

@@ -49,7 +49,7 @@ class SettingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {8, 10, 12, 16, 256})
+    @ValueSource(doubles = {3.8, 5, 6, 7, 7.5, 7.6, 7.9, 8, 10, 12, 16, 256})
     void fitsSocketBuffersBesideRowsOfAnySize(double memoryGib) {
         long machineBytes = (long) (memoryGib * GIB);
         long dataBytes =
