@@ -10,6 +10,7 @@ import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.RangeCursor;
 import io.hotshard.protocol.feed.SnapshotKey;
 import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,9 @@ final class PendingRead {
 
     /** A page can exceed its request's maxBytes by one entry. Above this, the request must accept large pages. */
     private static final int MAX_SMALL_PAGE_BYTES = 2 * MAX_PAGE_BYTES;
+
+    /** The pages of a consumer that keeps up are smaller, so slow readers do not delay it. */
+    private static final int MAX_UNRESERVED_PAGE_BYTES = 128 * 1024;
 
     private static final long MAX_WAIT_MS = 1_000;
 
@@ -151,12 +155,12 @@ final class PendingRead {
         Consumer<byte[]> onEncoded = frame -> {
             readCount.decrement();
             source.lag.recordPage(shardTimeMs - Math.min(shardTimeMs, page.getFirstBatchTimeMs()), nowNs);
-            connection.sendFrame(frame);
+            sendIfMemoryRemains(frame);
             admission.releaseBytes();
         };
         readCount.increment();
         int readBytes = steps.isEmpty() ? maxBytes : SNAPSHOT_LOG_FACTOR * maxBytes;
-        source.log.readEntries(afterIndex, readBytes, admission, entries -> {
+        Consumer<List<LogEntry>> onRead = entries -> {
             boolean hasUnreadEntries = entries.size() < entryCount;
             Supplier<byte[]> encoder = () -> {
                 page.mergeChanges(entries, steps);
@@ -172,7 +176,13 @@ final class PendingRead {
             } else {
                 source.disk.submit(Disk.Queue.READ, _ -> encoder.get(), onEncoded);
             }
-        });
+        };
+        // A cursor with a handoff has no position before its activation batch, so a shorter page would repeat forever.
+        if (cursors.stream().anyMatch(cursor -> cursor.handoff() != null && cursor.logIndex() == afterIndex)) {
+            source.log.readThroughBatch(afterIndex, readBytes, admission, onRead);
+        } else {
+            source.log.readEntries(afterIndex, readBytes, admission, onRead);
+        }
     }
 
     private byte[] encodePage(PageBuilder page, int cost, boolean hasUnreadEntries) {
@@ -190,6 +200,18 @@ final class PendingRead {
         return new ChangeMessage.Page(
                         request.requestId(), cursors, cost, hasMore, page.takeChanges(), page.getLoanUpdates())
                 .encodeFrame(source.shardId);
+    }
+
+    /** A refusal keeps the pages of many consumers that do not read within the node's limit of unsent replies. */
+    private void sendIfMemoryRemains(byte[] frame) {
+        if (frame.length <= MAX_UNRESERVED_PAGE_BYTES) {
+            connection.sendFrame(frame);
+        } else if (connection.tryReserveBytes(frame.length)) {
+            connection.sendFrame(frame);
+            connection.releaseReservedBytes(frame.length);
+        } else {
+            connection.sendFrame(encodeFailure(source.createRefusal("has too many unsent replies for a large page")));
+        }
     }
 
     private byte[] encodeFailure(CallError error) {
