@@ -30,7 +30,7 @@ final class Cell {
     private static final int EXTERNAL = 255;
     private static final int PAYLOAD_OFFSET = 1;
     private static final int EXTERNAL_LENGTH_OFFSET = PAYLOAD_OFFSET + BlockAllocator.ADDRESS_BITS / Byte.SIZE;
-    private static final int EXTERNAL_BYTES = EXTERNAL_LENGTH_OFFSET + Integer.BYTES;
+    static final int EXTERNAL_BYTES = EXTERNAL_LENGTH_OFFSET + Integer.BYTES;
 
     private Cell() {}
 

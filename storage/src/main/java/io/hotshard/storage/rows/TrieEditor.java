@@ -77,19 +77,19 @@ final class TrieEditor {
         }
         int rowBytes = Leaf.measureRowBytes(key, cellBytes);
         if (Leaf.getUsedBytes(leaf) + rowBytes > Leaf.getCapacity(leaf)) {
-            return tryGrowRootLeaf(entry, rowBytes);
+            return tryGrowRootLeaf(entry, rowBytes, cellBytes);
         }
         return appendToRootLeaf(entry, leaf, rowBytes);
     }
 
-    private long tryGrowRootLeaf(long entry, int rowBytes) {
+    private long tryGrowRootLeaf(long entry, int rowBytes, int cellBytes) {
         long leaf = PartitionEntry.getRoot(entry);
         int usedBytes = Leaf.getUsedBytes(leaf);
         if (usedBytes + rowBytes > Leaf.MAX_BYTES) {
             return NULL;
         }
-        long grownLeaf =
-                Leaf.moveRows(allocator, leaf, usedBytes, 0, chooseLeafCapacity(usedBytes + rowBytes, rowBytes));
+        long grownLeaf = Leaf.moveRows(
+                allocator, leaf, usedBytes, 0, chooseLeafCapacity(usedBytes + rowBytes, rowBytes, cellBytes));
         return appendToRootLeaf(entry, grownLeaf, rowBytes);
     }
 
@@ -225,15 +225,20 @@ final class TrieEditor {
         }
         int capacity = requiredBytes <= Leaf.getCapacity(leaf)
                 ? Leaf.getCapacity(leaf)
-                : chooseLeafCapacity(requiredBytes, rowBytes);
+                : chooseLeafCapacity(requiredBytes, rowBytes, cellBytes);
         long grownLeaf = Leaf.moveRows(allocator, leaf, cursor.getRowOffset(), rowBytes, capacity);
         cursor.setSubtree(grownLeaf);
         return Leaf.writeRow(Subtree.getAddress(grownLeaf) + cursor.getRowOffset(), rowBytes, key);
     }
 
-    /** Only a leaf of many short rows gets spare capacity, which would rarely hold another long one. */
-    private int chooseLeafCapacity(int requiredBytes, int rowBytes) {
-        if (rowBytes >= CACHE_LINE_BYTES || requiredBytes <= MAX_EXACT_LEAF_ROW_COUNT * rowBytes) {
+    /**
+     * Spare capacity would rarely hold another long row. Short inline rows always get it, since a further reallocation
+     * slows their writes measurably; see journal/bugs/memory/rows-exceed-row-memory.md.
+     */
+    private int chooseLeafCapacity(int requiredBytes, int rowBytes, int cellBytes) {
+        boolean isShortInlineRow = 2 * rowBytes <= CACHE_LINE_BYTES && cellBytes != Cell.EXTERNAL_BYTES;
+        if (rowBytes >= CACHE_LINE_BYTES
+                || (!isShortInlineRow && requiredBytes <= MAX_EXACT_LEAF_ROW_COUNT * rowBytes)) {
             return Math.max(minLeafCapacity, Leaf.roundUpCapacity(requiredBytes));
         }
         int stepBytes = requiredBytes <= MAX_TIGHT_LEAF_BYTES ? CACHE_LINE_BYTES : 2 * CACHE_LINE_BYTES;

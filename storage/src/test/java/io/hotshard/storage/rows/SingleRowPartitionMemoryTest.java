@@ -6,6 +6,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Checks the memory bound of docs/operate/sizing.md: 1.2 times the encoded rows, and about 50 bytes per partition. */
 final class SingleRowPartitionMemoryTest {
@@ -23,6 +25,20 @@ final class SingleRowPartitionMemoryTest {
     @Test
     void staysWithinDocumentedBoundWithKeyedRows() {
         assertMemoryWithinBound(1, 142);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {42, 72, 100, 300})
+    void staysWithinDocumentedBoundWithKeyedRowsOfOtherSizes(int valueBytes) {
+        assertMemoryWithinBound(1, valueBytes);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a leaf of short rows takes a whole cache line",
+            withExceptions = AssertionFailedError.class)
+    void staysWithinDocumentedBoundWithShortKeyedRows() {
+        assertMemoryWithinBound(1, 24);
     }
 
     private static void assertMemoryWithinBound(long firstKey, int valueBytes) {
