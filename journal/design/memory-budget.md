@@ -76,6 +76,5 @@ of a pool together exceed its shared half by one unit. [Deletions](../bugs/repli
 - Each account can exceed its part by one unit of work. For a move, that is a chunk of up to 16 MiB.
 - An application's static data ([which is unbounded](../bugs/memory/static-data-halts-node.md)) and expanded jar, the spare buffers of leaders that are never idle, and the warm-up's scratch nodes use the collector's reserve.
 - Up to 1 MiB for each peer that is being dialed is on the heap, but charged to the socket pool. The partial frames of peers are not charged.
-- The least socket pools and the 64 HTTP bodies exceed what the other limits leave if the kernel reports less than 8 GiB: by 63 MiB with 7.6 GiB, and by at most 80.
 
 **Changed tests.** The server's `HandOffLimitTest` is now `BlockedLoopTest`, and allows the pool plus one frame per replica instead of 256 MiB.

@@ -19,11 +19,25 @@ documented sizing allows 77. Most of the excess was used memory, which counts ag
 **Cost.** In a queue of 40-byte rows, an insertion and a deletion together take 46 to 48 ns of CPU time instead of 24 to 31, in three alternating runs.
 No whole transaction was timed.
 
-**What remains.** A `Leaf` shrinks only once half of it is unused, a shorter value does not shrink its page, and a page with few rows keeps its
-directory of 152 bytes.
+**Failed attempt.** Shrinking a leaf of whole cache lines at every deletion lowered the ratio for random keys and 100-byte values from 1.82 to 1.32, with 60%
+deleted and 8 bytes counted per key. That still exceeded the documented 1.2.
 
-**Failed attempt.** Shrinking a leaf at every deletion lowered the ratio for random keys and 100-byte values from 1.82 to 1.32, with 60% deleted and 8 bytes
-counted per key. That still exceeds the documented 1.2, and reallocates a leaf whenever a row comes and goes, so it was not kept.
+**Second fix.** A leaf can have any size class of the allocator, in steps of 16 bytes. It shrinks once its unused capacity exceeds a fifth of its rows, after a
+deletion or a shorter value. A shorter value shrinks a page as a deletion does, and a page that must shrink becomes a leaf if that is smaller.
 
-**Tests.** `RowMemorySizingTest`: `staysWithinDocumentedBoundWhileDeletionsAndInsertionsAlternate` and
-`releasesUsedBytesOfScatteredDeletionsAmongConsecutiveKeys` fail without the fix. Its cases of sparse keys and of shortened rows are expected to fail.
+| Used bytes per byte of value and 8-byte key, before and after | Rows deleted: 0% | 60% | 98% |
+|---|---|---|---|
+| Consecutive keys, 30-byte values | 0.95, 0.95 | 1.11, 1.11 | 4.18, 1.26 |
+| Every 1,000th key, 100-byte values | 1.07, 1.07 | 1.66, 1.10 | 1.39, 1.19 |
+| Random keys, 100-byte values | 1.24, 1.16 | 1.77, 1.22 | 1.60, 1.35 |
+| Random keys, 30-byte values | 1.40, 1.40 | 2.32, 1.31 | 2.89, 1.73 |
+| Random keys, 8-byte values | 1.55, 1.56 | 2.45, 1.55 | 6.13, 2.91 |
+
+**Its cost.** In two noisy runs of the store alone, adding and deleting a fourth row of a partition took 82 and 105 ns instead of 47 and 53. Random deletions
+and resizes took 20 to 36% longer.
+
+**What remains.** A row in a leaf has 5 bytes besides its first key and its value, as in a checkpoint. With an 8-byte key, that alone exceeds a fifth for values below
+17 bytes. Leaves of short rows also keep spare capacity, and nearly empty leaves are not merged. A page that has just replaced a leaf has up to a third unused.
+
+**Tests.** `RowMemorySizingTest`, whose case of short rows with random keys is expected to fail, and
+`OffHeapRowStoreTest.matchesModelWhileRowsAreThinnedAndResized`, which passed with 40 seeds for each shape of keys.

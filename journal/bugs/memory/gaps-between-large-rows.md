@@ -1,6 +1,6 @@
-# Gaps between rows of over 8 KiB are not compacted
+# Gaps between rows of over 8 KiB were not compacted
 
-**Found by** the authors' review of [the compactor](growing-rows-stop-writes.md), by a model. It is open, but smaller than first described.
+**Found by** the authors' review of [the compactor](growing-rows-stop-writes.md), by a model.
 
 **Symptom.** One real node got 1,000 MiB of rows, and four of every five were deleted, which left 200 MiB. Each line is one run.
 
@@ -17,8 +17,10 @@ a gap shares with its neighbors stay: 4 KiB on average. That exceeds a fifth of 
 But blocks that another thread has allocated, as when a checkpoint is loaded, move to another arena, and their old pages stay until that trim. With a quarter of
 512 MiB deleted, the peak rose to between 774 and 832 MiB. That could end a nearly full node, so it was not kept.
 
-**Rejected by reasoning.** Larger slabs for these rows would round every one up by as much as an eighth, which counts against `rowMemoryBytes`, and could
-refuse writes after an upgrade.
+**Fix.** Blocks of up to 21,824 bytes come from slabs of 256 KiB, which the compactor empties like the others. There is one size class for each number of blocks
+in a slab, from 31 to 12, so a full slab has no unused tail. A second `SlabPool` supplies them, without prefaulting. Above that size, 4 KiB is less than a fifth of a row.
 
-**Test.** `FreedRowMemoryTest`. Its case of 20,000 bytes failed only because it omitted the trim. It now trims, and passes within the same bound. A case
-of 8,292 bytes is expected to fail. Another leaves the trim to a JVM with a node's options, and `LauncherTest` checks that nodes get that option.
+**Cost.** Such a row is rounded up by as much as a twelfth, which counts against `rowMemoryBytes`. A node that is over 92% full of them can refuse growth after the upgrade.
+Not counting it could instead exceed the machine. Slabs of 512 KiB would halve the rounding, but a replica's partly used ones could then take 19 MiB instead of 5.
+
+**Tests.** `FreedRowMemoryTest`, whose case of 8,292 bytes fails without the fix, and `RowCompactorTest`. The cases of the C allocator's trim now use 21,825 bytes.

@@ -19,7 +19,7 @@ Neither was timed.
 **Wrong guess.** Compaction steps in the model tests seemed to cover the moves, but a compactor that left `PageCache` stale passed
 them: their stores are so small that few slabs are sparse. Half of their steps now move every block.
 
-**Limits.** Nothing refuses writes that create gaps faster than the steps free them. Values above 8 KiB
-[are not compacted](gaps-between-large-rows.md).
+**Later fixes.** [Large batches](large-batches-exceed-compaction-rate.md) created gaps faster than the steps freed them, and values above 8 KiB
+[were not compacted](gaps-between-large-rows.md).
 
 **Tests.** `GrowingRowsTest`, `RowCompactorTest`, `RowMemorySizingTest`, and the model tests of `OffHeapRowStoreTest`.

@@ -17,12 +17,13 @@ and the disk thread allocated from another. The loader now calls `malloc_trim` f
 and its backup sessions end. Memory that has been returned comes back in small pages. A row of 15 to 108 bytes without a key has a block of
 its own. Small machines look up more results on disk, and with 8 GiB the filter for old IDs has 16 to 36 MiB instead of 80. None of these was timed.
 
-**Not fixed.** A partition whose few rows have keys still rounds its leaf up to whole cache lines. A leaf's word has seven unused
-capacity codes, too few for steps of 16 bytes through two rows, so a fix needs a new layout on the hot path.
+**Partitions with few keyed rows.** Their leaf took whole cache lines. A prototype with steps of 16 bytes took 233 bytes for one row of 142, against a bound
+of 230. Now the low bits of a leaf's word hold those steps, and an external cell has 11 bytes instead of 13, so that row takes 217. No checkpoint stores an external cell.
 
-A prototype used six of the codes for steps of 16 bytes up to 128. With 200,000 partitions, one row of 142 bytes then took 233 bytes instead of 265, against a bound
-of 230. One of 15 bytes took 89 instead of 121, against 78, and two of 60 bytes still took 249, against 204. So it missed the bound, while leaves would straddle
-cache lines and be copied more often as they grow. It was not kept, and not timed. No node ran under a real memory limit.
+A leaf whose inline rows have at most 32 bytes still takes a cache line, up to 47 bytes above the bound. With exact leaves for those too, every measured size was
+within 2 bytes of the bound, counting 8 bytes per key. But a second row then needs a reallocation, and a follower's CPU time per call in the `sales` mix of
+`scripts/benchmark-executor` rose by 4 to 11% in four runs. Without them, it rose by 0 to 8% in three runs on a loaded machine, and changed by -4 to 2% in `churn`.
+No node ran under a real memory limit.
 
 **Tests.** `ReceivedRowMemoryTest`, `FreedRowMemoryTest`, `RowCompactorTest`, `SettingTest` and `SingleRowPartitionMemoryTest`, whose case
-with keys is expected to fail.
+of short rows with keys is expected to fail.
