@@ -6,16 +6,11 @@ import io.hotshard.api.schema.MethodCode.Instruction;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /** Tells from a record's bytecode which components its canonical constructor stores as it receives them. */
 final class ConstructorAnalysis {
-    private static final int MAX_SEARCH_DEPTH = 4;
-    private static final Set<Integer> INDEX_OPCODES = Set.of(Opcodes.ILOAD, Opcodes.LDC, Opcodes.IADD, Opcodes.ISUB);
-
     private static final ClassValue<List<Component>> PRESERVED_COMPONENTS = new ClassValue<>() {
         @Override
         protected List<Component> computeValue(Class<?> recordType) {
@@ -32,12 +27,11 @@ final class ConstructorAnalysis {
     /** Returns false if constructing a recordType cannot change its encoding. An array can be changed in place. */
     static boolean mayChangeValues(Class<?> recordType) {
         RecordSchema schema = RecordSchema.getSchema(recordType);
-        List<Instruction> code = readConstructor(schema);
         int slot = 1;
         for (Component component : schema.components()) {
             Class<?> innermostType = component.type().getInnermostType().javaType();
             if (!listPreservedComponents(recordType).contains(component)
-                    || (component.type().hasArrays() && !isOnlyRead(recordType, code, slot, 0))
+                    || (component.type().hasArrays() && mayChangeParameter(schema, slot))
                     || (innermostType.isRecord() && mayChangeValues(innermostType))) {
                 return true;
             }
@@ -53,7 +47,7 @@ final class ConstructorAnalysis {
         for (Component component : schema.components()) {
             Class<?> javaType = component.type().javaType();
             if (component.getName().equals(path.get(0))) {
-                return !isOnlyRead(recordType, readConstructor(schema), slot, 0)
+                return mayChangeParameter(schema, slot)
                         || (path.size() > 1 && mayChangeArray(javaType, path.subList(1, path.size())));
             }
             slot += Type.getType(javaType).getSize();
@@ -66,7 +60,17 @@ final class ConstructorAnalysis {
                 schema.recordType().getClassLoader(),
                 Type.getInternalName(schema.recordType()),
                 "<init>",
-                MethodType.methodType(void.class, schema.getComponentTypes()).toMethodDescriptorString());
+                getConstructorDescriptor(schema));
+    }
+
+    private static boolean mayChangeParameter(RecordSchema schema, int slot) {
+        return new ArrayFlowAnalysis(schema.recordType().getClassLoader())
+                .mayConstructorChangeArrays(
+                        Type.getInternalName(schema.recordType()), getConstructorDescriptor(schema), slot);
+    }
+
+    private static String getConstructorDescriptor(RecordSchema schema) {
+        return MethodType.methodType(void.class, schema.getComponentTypes()).toMethodDescriptorString();
     }
 
     private static List<Component> analyzeConstructor(RecordSchema schema) {
@@ -97,52 +101,5 @@ final class ConstructorAnalysis {
             isParameterLoaded = opcode >= Opcodes.ILOAD && opcode <= Opcodes.ALOAD && instruction.operand() == slot;
         }
         return isStored;
-    }
-
-    /** Returns true if each use of the reference in slot is known to change no array. */
-    private static boolean isOnlyRead(Class<?> recordType, List<Instruction> code, long slot, int depth) {
-        if (code.isEmpty() || depth > MAX_SEARCH_DEPTH) {
-            return false;
-        }
-        for (int index = 0; index < code.size(); index++) {
-            boolean isLoad =
-                    code.get(index).opcode() == Opcodes.ALOAD && code.get(index).operand() == slot;
-            if (isLoad && !isReadingUse(recordType, code, index + 1, depth)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** The reference is on top of the operand stack before the instruction at index. */
-    private static boolean isReadingUse(Class<?> recordType, List<Instruction> code, int index, int depth) {
-        Instruction use = code.get(index);
-        return switch (use.opcode()) {
-            case Opcodes.IFNULL, Opcodes.IFNONNULL, Opcodes.ARRAYLENGTH -> true;
-            case Opcodes.PUTFIELD ->
-                use.owner().equals(Type.getInternalName(recordType))
-                        && code.stream()
-                                .skip(index)
-                                .allMatch(later -> later.opcode() == Opcodes.PUTFIELD
-                                        || later.name().isEmpty());
-            case Opcodes.INVOKEVIRTUAL ->
-                use.owner().startsWith("[") && use.name().equals("clone");
-            case Opcodes.ASTORE -> isOnlyRead(recordType, code, use.operand(), depth + 1);
-            case Opcodes.INVOKESTATIC -> {
-                int lastSlot = Stream.of(Type.getArgumentTypes(use.descriptor()))
-                                .mapToInt(Type::getSize)
-                                .sum()
-                        - 1;
-                List<Instruction> callee = MethodCode.readInstructions(
-                        recordType.getClassLoader(), use.owner(), use.name(), use.descriptor());
-                yield isOnlyRead(recordType, callee, lastSlot, depth + 1);
-            }
-            default ->
-                code.stream()
-                        .skip(index)
-                        .dropWhile(later -> INDEX_OPCODES.contains(later.opcode()))
-                        .limit(1)
-                        .allMatch(later -> later.opcode() >= Opcodes.IALOAD && later.opcode() <= Opcodes.SALOAD);
-        };
     }
 }

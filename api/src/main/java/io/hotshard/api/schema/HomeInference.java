@@ -64,8 +64,15 @@ public final class HomeInference {
     static boolean mayChangeArrayHome(TransactionFunction<?, ?> function) {
         HomeInference inference = new HomeInference(function);
         return !(inference.evaluateSelector() instanceof HomeRule.Argument argument)
-                || inference.hasEscapedComponent
+                || (inference.hasEscapedComponent && inference.maySelectorChangeArrays())
                 || ConstructorAnalysis.mayChangeArray(function.getArgumentType(), argument.path());
+    }
+
+    private boolean maySelectorChangeArrays() {
+        SerializedLambda lambda = Objects.requireNonNull(describeLambda(selector));
+        return new ArrayFlowAnalysis(selector.getClass().getClassLoader())
+                .mayMethodChangeArrays(
+                        lambda.getImplClass(), lambda.getImplMethodName(), lambda.getImplMethodSignature());
     }
 
     private HomeRule evaluateSelector() {

@@ -33,7 +33,7 @@ final class MethodCode extends MethodVisitor {
     /** Returns no instructions if owner belongs to the JDK, has no class file, or does not declare the method. */
     static List<Instruction> readInstructions(ClassLoader loader, String owner, String name, String descriptor) {
         MethodCode code = new MethodCode();
-        byte[] classFile = owner.startsWith("java/") ? null : findClassFile(loader, owner);
+        byte[] classFile = findClassFile(loader, owner);
         if (classFile != null) {
             ClassVisitor methodFinder = new ClassVisitor(Opcodes.ASM9) {
                 @Override
@@ -47,7 +47,11 @@ final class MethodCode extends MethodVisitor {
         return code.instructions;
     }
 
-    private static byte @Nullable [] findClassFile(ClassLoader loader, String internalName) {
+    /** Returns null if the class belongs to the JDK, or has no class file. */
+    static byte @Nullable [] findClassFile(ClassLoader loader, String internalName) {
+        if (internalName.startsWith("java/")) {
+            return null;
+        }
         if (loader instanceof HomeInference.RewritingLoader rewriter) {
             return rewriter.findRewrittenClassFile(internalName.replace('/', '.'));
         }
