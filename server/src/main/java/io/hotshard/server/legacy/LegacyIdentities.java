@@ -29,11 +29,11 @@ import java.util.Set;
 final class LegacyIdentities {
     final Set<Long> partitionHashes = new LinkedHashSet<>();
     final Set<Long> fingerprints = new LinkedHashSet<>();
-
-    private final int functionId;
-    private final byte[] arguments;
+    final int functionId;
     /** Whether the result can be of any release. */
-    private final boolean hasArrayHome;
+    final boolean hasArrayHome;
+
+    private final byte[] arguments;
 
     LegacyIdentities(int functionId, byte[] arguments, boolean hasArrayHome) {
         this.functionId = functionId;

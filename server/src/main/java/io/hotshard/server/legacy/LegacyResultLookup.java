@@ -44,7 +44,12 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
         Catalog loadCatalog(LegacyVersion version) throws IOException;
     }
 
-    private record Entry(LegacyVersion version, LegacyJar jar) {}
+    /** If hasOnlyArrayHomes is true, the code of jar runs only for the functions whose byte[] home it can change. */
+    private record Entry(LegacyVersion version, LegacyJar jar, boolean hasOnlyArrayHomes) {
+        boolean coversRequest(boolean hasArrayHome, long idTimestampMs) {
+            return idTimestampMs <= version.lastIdMs() && (hasArrayHome || !hasOnlyArrayHomes);
+        }
+    }
 
     private final CatalogLoader loader;
     private final FunctionCaller caller;
@@ -63,7 +68,9 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
     /** Must precede the first call that a shard executes on data of versions. */
     public synchronized void updateVersions(List<LegacyVersion> versions) {
         entries = versions.stream()
-                .map(version -> new Entry(version, getJar(version)))
+                .distinct()
+                .map(version ->
+                        new Entry(version, getJar(version), LegacyVersions.hasOnlyArrayHomes(version, versions)))
                 .toList();
         setLastIdMs(versions.stream().mapToLong(LegacyVersion::lastIdMs).max().orElse(Long.MIN_VALUE));
     }
@@ -85,7 +92,8 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
         List<Entry> currentEntries = entries;
         for (int index = 0; index < currentEntries.size(); index++) {
             Entry entry = currentEntries.get(index);
-            if (idTimestampMs <= entry.version().lastIdMs() && entry.jar().mayHaveOtherHome(signature)) {
+            if (entry.coversRequest(signature.hasArrayHome(), idTimestampMs)
+                    && entry.jar().mayHaveOtherHome(signature)) {
                 return true;
             }
         }
@@ -139,8 +147,12 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
             LegacyIdentities identities, Catalog catalog, RequestId requestId, int flags) {
         identities.addVersion(catalog);
         for (Entry entry : entries) {
-            if (requestId.getTimestampMs() <= entry.version().lastIdMs()) {
-                identities.addVersion(entry.jar().loadCatalog());
+            if (entry.coversRequest(identities.hasArrayHome, requestId.getTimestampMs())) {
+                Catalog version = entry.jar().loadCatalog();
+                FunctionSignature signature = version.findSignature(identities.functionId);
+                if (!entry.hasOnlyArrayHomes() || (signature != null && signature.mayChangeArrayHome())) {
+                    identities.addVersion(version);
+                }
             }
         }
         return identities.partitionHashes.stream()

@@ -12,12 +12,16 @@ import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The document that {@link Deployment#legacyVersions} names. */
+/**
+ * The document that {@link Deployment#legacyVersions} names. A jar that is retained only for its byte[] homes has a pair of
+ * equal entries, because release 0.4.0 refuses a further field, but keeps such a pair in its documents and backups.
+ */
 public record LegacyVersions(List<LegacyVersion> versions) {
     private static final Logger LOGGER = LoggerFactory.getLogger(LegacyVersions.class);
 
@@ -47,9 +51,17 @@ public record LegacyVersions(List<LegacyVersion> versions) {
             return current.legacyVersions();
         }
         List<LegacyVersion> versions = new ArrayList<>(readVersions(current, reader));
-        versions.removeIf(version -> version.jarPartDigests().equals(jar.partDigests()));
-        versions.add(new LegacyVersion(jar.partDigests(), Long.MAX_VALUE, false));
+        versions.removeAll(versions.stream()
+                .filter(version ->
+                        version.jarPartDigests().equals(jar.partDigests()) && hasOnlyArrayHomes(version, versions))
+                .toList());
+        versions.addAll(Collections.nCopies(2, new LegacyVersion(jar.partDigests(), Long.MAX_VALUE, false)));
         return writeVersions(versions, writer);
+    }
+
+    /** Returns false if version has an unpaired entry in versions, and so has run under a release without home records. */
+    static boolean hasOnlyArrayHomes(LegacyVersion version, List<LegacyVersion> versions) {
+        return Collections.frequency(versions, version) % 2 == 0;
     }
 
     static boolean mayChangeArrayHome(Catalog catalog, String functionName) {

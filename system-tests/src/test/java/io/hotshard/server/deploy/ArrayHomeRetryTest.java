@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,9 @@ final class ArrayHomeRetryTest {
                     public record Hit(byte[] address) { public Hit { /*constructor*/ } }
                     public record Total(long count) {}
                     static void maskAddress(byte[] address) { address[3] = 0; }
+                    static void overflowStack() { overflowStack(); }
+                    static void checkAddress(byte[] address) { if (address.length != 4) throw new IllegalArgumentException(); }
+                    static long selectHome(Total total) { /*computedSelector*/ return total.count() % 2; }
                     public record Selection""").insertCode("functions", """
                     , TransactionFunction.define("hit", Hit.class, Total.class)
                             .homeInKey(KIND, hit -> { /*selector*/ return hit.address(); })
@@ -40,7 +44,10 @@ final class ArrayHomeRetryTest {
                                 long count = readCounter(context, 0).count() + 1;
                                 context.put(COUNTERS, new Counter(0, count, Color.RED));
                                 return Result.ok(new Total(count));
-                            })""");
+                            })
+                    , TransactionFunction.define("echo", Total.class, Total.class)
+                            .homeIn(KIND, total -> selectHome(total))
+                            .writes((context, total) -> Result.ok(total))""");
 
     private final RequestId requestId = RequestId.generate();
 
@@ -101,7 +108,8 @@ final class ArrayHomeRetryTest {
             deployJar(HIT_COUNTER);
         }
         deployJar(HIT_COUNTER.addFunction("touch", ""));
-        assertEquals(1, LegacyBoundProbe.waitForClosedVersions(cluster).size());
+        assertEquals(
+                1, Set.copyOf(LegacyBoundProbe.waitForClosedVersions(cluster)).size());
 
         assertSingleExecution();
     }
@@ -119,11 +127,36 @@ final class ArrayHomeRetryTest {
         assertEquals("{\"cancelled\":true}", sendRequest("cancel-request", 7, RequestId.generate()));
     }
 
-    @Test
-    void retainsNoJarIfNoVersionChangesTheHome() throws IOException {
-        startCluster(
-                HIT_COUNTER.insertCode("constructor", "if (address.length != 4) throw new IllegalArgumentException();"),
-                ClusterVersions.V3);
+    @ParameterizedTest(name = "hostByte={0}")
+    @ValueSource(ints = {0, 7})
+    void returnsResultAfterDeployOfFailingSelectorThatLeavesTheHome(int hostByte) throws IOException {
+        startCluster(HIT_COUNTER.insertCode("constructor", MASK), ClusterVersions.V3);
+        assertEquals(FIRST_RESULT, sendRequest("call", hostByte, requestId));
+
+        deployJar(HIT_COUNTER.insertCode("selector", "overflowStack();"));
+
+        assertFirstResult();
+    }
+
+    @ParameterizedTest(name = "clusterVersion={0}")
+    @ValueSource(ints = {ClusterVersions.V2, ClusterVersions.V3})
+    void runsNoReplacedSelectorOfAnotherFunction(int clusterVersion) throws IOException {
+        CounterJar masking = HIT_COUNTER.insertCode("constructor", MASK);
+        startCluster(masking.insertCode("computedSelector", "overflowStack();"), clusterVersion);
+
+        deployJar(masking);
+
+        assertEquals(FIRST_RESULT, runRequest("call", "echo", "{\"count\":1}", requestId));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "constructor, if (address.length != 4) throw new IllegalArgumentException();",
+        "constructor, java.util.Objects.requireNonNull(address);",
+        "selector, checkAddress(hit.address());"
+    })
+    void retainsNoJarIfNoVersionChangesTheHome(String marker, String code) throws IOException {
+        startCluster(HIT_COUNTER.insertCode(marker, code), ClusterVersions.V3);
 
         deployJar(HIT_COUNTER);
 
@@ -158,11 +191,15 @@ final class ArrayHomeRetryTest {
 
     private String sendRequest(String command, int hostByte, RequestId id) {
         String address = Base64.getEncoder().encodeToString(new byte[] {10, 0, 0, (byte) hostByte});
+        return runRequest(command, "hit", "{\"address\":\"" + address + "\"}", id);
+    }
+
+    private String runRequest(String command, String functionName, String arguments, RequestId id) {
         return runCommand(
                         0,
                         command,
-                        "hit",
-                        "{\"address\":\"" + address + "\"}",
+                        functionName,
+                        arguments,
                         "--request-id=" + id,
                         "--cluster=" + directory.resolve("cluster/cluster.json"))
                 .strip();
