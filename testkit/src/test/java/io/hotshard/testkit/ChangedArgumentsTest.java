@@ -276,11 +276,17 @@ final class ChangedArgumentsTest {
         assertEquals(List.of(), requests.exportTable(SUBNETS));
     }
 
-    @Test
-    void executesCallWhoseHintSelectorThrows() {
+    @ParameterizedTest(name = "throwsError={0}")
+    @ValueSource(booleans = {false, true})
+    void executesCallWhoseHintSelectorThrows(boolean throwsError) {
         TransactionFunction<Count, Count> echo = TransactionFunction.define("echo", Count.class, Count.class)
                 .homeIn(KIND, Count::value)
-                .alsoAccesses(KIND, count -> 1 / count.value())
+                .alsoAccesses(KIND, count -> {
+                    if (throwsError) {
+                        throw new AssertionError("no hint");
+                    }
+                    return 1 / count.value();
+                })
                 .writes((_, count) -> Result.ok(count));
         cluster.deployCatalog(createCatalog(1, echo));
 

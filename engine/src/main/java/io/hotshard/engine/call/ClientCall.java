@@ -308,8 +308,11 @@ public final class ClientCall extends TransactionCall {
     private <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {
         try {
             return function.hashHintedPartition(function.getArgumentType().cast(arguments));
-        } catch (RuntimeException _) {
-            // A hint must not decide the call's result.
+        } catch (VirtualMachineError | LinkageError transientError) {
+            throw transientError;
+        } catch (RuntimeException | Error _) {
+            // A hint must not decide the call's result, but the limits of an execution apply to it.
+            catalog.getMonitor().checkLimits();
             return selectedHomeHash;
         }
     }
