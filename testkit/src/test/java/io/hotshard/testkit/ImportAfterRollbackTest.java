@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.api.SystemFunctions.IMPORT_ROWS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.Catalog;
@@ -20,9 +21,12 @@ import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.testkit.RequestIdentityTest.Version;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports and exports the rows that versions 2 and 3 have written, while version 1 runs again. */
 final class ImportAfterRollbackTest {
@@ -48,6 +52,9 @@ final class ImportAfterRollbackTest {
         FirstRoom {
             if (label.isEmpty()) {
                 throw new IllegalArgumentException("label is empty");
+            }
+            if (label.equals("error")) {
+                throw new AssertionError("label is reserved");
             }
             label = label.toLowerCase(Locale.ROOT);
         }
@@ -132,10 +139,50 @@ final class ImportAfterRollbackTest {
     }
 
     @Test
+    void appliesEachPolicyToARowForWhichTheConstructorThrowsAnError() {
+        assertAppliesEachPolicy(new ThirdRoom(1, "a", State.OPEN, "error", ANA, 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Ab", "ab"})
+    void replacesARowThatOnlyTheRunningConstructorMakesEqual(String label) {
+        storeAndRollBack(THIRD_ROOMS, new ThirdRoom(1, "a", State.OPEN, "AB", ANA, 7));
+        ThirdRoom row = new ThirdRoom(1, "a", State.OPEN, label, ANA, 7);
+
+        assertEquals(
+                ONE_REPLACED,
+                importRow(THIRD_ROOMS, ConflictPolicy.REPLACE, row).counts());
+        assertEquals(List.of(row), requests.exportTable(THIRD_ROOMS));
+    }
+
+    @Test
+    void defersRowsOnceManyWithNestedColumnsHaveDiffered() {
+        List<ThirdRoom> storedRows = createLargeRooms(1);
+        requests.executeRequest(
+                        IMPORT_ROWS, SystemFunctionsTest.createBatch(THIRD_ROOMS, ConflictPolicy.FAIL, storedRows))
+                .requireResult();
+
+        ImportResult result = requests.executeRequest(
+                        IMPORT_ROWS,
+                        SystemFunctionsTest.createBatch(THIRD_ROOMS, ConflictPolicy.SKIP, createLargeRooms(2)))
+                .requireResult()
+                .getValue();
+
+        assertEquals(new RowCounts(0, 0, 0, 4), result.counts());
+        assertArrayEquals(new int[] {4}, result.deferredIndexes());
+    }
+
+    @Test
     void exportsARemovedTable() {
         storeAndRollBack(COUPONS, new Coupon(1, 500));
 
         assertEquals(List.of(new Coupon(1, 500)), requests.exportTable(COUPONS));
+    }
+
+    private static List<ThirdRoom> createLargeRooms(long floor) {
+        return IntStream.range(0, 5)
+                .mapToObj(index -> new ThirdRoom(1, "room" + index, State.OPEN, "x".repeat(10_000), ANA, floor))
+                .toList();
     }
 
     private void assertAppliesEachPolicy(ThirdRoom unreadableRow) {

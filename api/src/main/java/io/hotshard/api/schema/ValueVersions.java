@@ -43,6 +43,9 @@ public final class ValueVersions {
      * or an optional value, they go to the records with the same content.
      */
     public byte[] appendLaterColumns(byte[] value, byte[] storedValue) {
+        if (!hasLaterColumns(storedValue)) {
+            return value;
+        }
         for (ValueSchema schema : schemas) {
             ByteWriter combined = new ByteWriter();
             if (copyColumns(schema, value, combined).hasRemaining()) {
@@ -56,6 +59,23 @@ public final class ValueVersions {
             return removeUnmatchedValues(combined.toByteArray());
         }
         return value;
+    }
+
+    /** Returns whether a version has a nested {@link io.hotshard.api.Since} component. */
+    public boolean hasNestedColumns() {
+        return getWidestSchema().layout() != null;
+    }
+
+    /** Returns whether value has a column that the running version lacks. */
+    public boolean hasLaterColumns(byte[] value) {
+        ColumnLayout layout = schemas.get(0).layout();
+        if (layout == null) {
+            return copyColumns(schemas.get(0), value, new ByteWriter()).hasRemaining();
+        }
+        ByteReader input = new ByteReader(value);
+        input.skipBytes(measureKeys(input));
+        layout.readTree(input, Usage.ROW);
+        return input.hasRemaining();
     }
 
     /** Removes the appended values of the list elements and optional records that value no longer has. */

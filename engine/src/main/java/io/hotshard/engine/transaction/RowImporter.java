@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class RowImporter {
     /** Bounds the decoding of stored rows, which can be much larger than the call's. */
     private static final int MAX_STORED_BYTES = 160 * 1024;
+    /** Bounds the comparisons of differing rows with nested columns, each of which parses both values into several trees. */
+    private static final int MAX_COMPARED_BYTES = 64 * 1024;
 
     private final Transaction transaction;
     private final ShardMetadata metadata;
@@ -37,6 +39,7 @@ final class RowImporter {
     /** Null until a row differs from the stored one. */
     private @Nullable ValueVersions versions;
 
+    private int comparedBytes;
     private int insertedCount;
     private int replacedCount;
     private int identicalCount;
@@ -63,6 +66,7 @@ final class RowImporter {
             value.wrap(batch.rows(), rows.skipBytes(length), length);
             if (index == 0
                     || (storedBytes < MAX_STORED_BYTES
+                            && comparedBytes < MAX_COMPARED_BYTES
                             && transaction.isRowPresent(table, partitionId, firstKey, secondKey))) {
                 conflict = importRow(index, partitionId, firstKey, secondKey);
                 storedBytes += currentValue.getLength();
@@ -92,10 +96,14 @@ final class RowImporter {
             identicalCount++;
             return null;
         }
+        if (getVersions().hasNestedColumns()) {
+            comparedBytes += fileValue.length + storedValue.length;
+        }
         // Like a put, an import keeps the fields of a later version.
         byte[] newValue = getVersions().appendLaterColumns(fileValue, storedValue);
         if (getVersions().haveEqualFields(newValue, storedValue)
-                || areEqualOnceDecoded(partitionId, firstKey, secondKey, newValue, storedValue)) {
+                || (areEqualOnceDecoded(partitionId, firstKey, secondKey, newValue, storedValue)
+                        && !mustReplace(fileValue))) {
             identicalCount++;
         } else if (batch.onConflict() == ConflictPolicy.FAIL) {
             return new Conflict(index, false);
@@ -108,15 +116,28 @@ final class RowImporter {
         return null;
     }
 
+    /** The later version that has encoded fileValue can distinguish values that the running constructor makes equal. */
+    private boolean mustReplace(byte[] fileValue) {
+        return batch.onConflict() == ConflictPolicy.REPLACE && getVersions().hasLaterColumns(fileValue);
+    }
+
     /** An export has the row that the constructor returns, whose fields can differ from the stored ones. */
     private boolean areEqualOnceDecoded(
             long partitionId, long firstKey, long secondKey, byte[] newValue, byte[] storedValue) {
         try {
-            return getVersions()
-                    .haveEqualFields(
+            byte[] exportedValue = reencodeValue(table.getRowCodec(), partitionId, firstKey, secondKey, storedValue);
+            if (!Arrays.equals(exportedValue, storedValue) && getVersions().haveEqualFields(newValue, exportedValue)) {
+                return true;
+            }
+            // An earlier version's value lacks the appended fields, which the constructor can fill in.
+            return newValue.length < exportedValue.length
+                    && Arrays.equals(
                             reencodeValue(table.getRowCodec(), partitionId, firstKey, secondKey, newValue),
-                            reencodeValue(table.getRowCodec(), partitionId, firstKey, secondKey, storedValue));
-        } catch (RuntimeException _) {
+                            exportedValue);
+        } catch (RuntimeException | Error failure) {
+            if (TransientFailures.isTransient(catalog.getMonitor(), failure)) {
+                throw failure;
+            }
             // The running version lacks an enum constant of a value, or its constructor refuses one.
             return false;
         }
