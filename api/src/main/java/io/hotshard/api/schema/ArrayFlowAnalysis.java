@@ -1,10 +1,14 @@
 package io.hotshard.api.schema;
 
+import io.hotshard.api.codec.RecordSchema;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
@@ -38,8 +42,8 @@ final class ArrayFlowAnalysis {
             + "|util/HexFormat\\.formatHex|util/Base64\\$Encoder\\.encodeToString"
             + "|(lang/String|math/BigInteger)\\.<init>)");
 
-    /** JDK methods that change and keep no operand, and pass none to application code. Their result can lead to one. */
-    private static final Pattern REFERENCE_READERS = Pattern.compile("java/(lang/(Record\\.<init>|Object\\.getClass)"
+    /** JDK methods that neither change nor keep an operand. Their result can lead to one. */
+    private static final Pattern REFERENCE_READERS = Pattern.compile("java/(lang/Object\\.getClass"
             + "|util/Objects\\.(requireNonNull|requireNonNullElse|isNull|nonNull)"
             + "|util/List\\.(size|isEmpty|get|getFirst|getLast|iterator)|util/Iterator\\.(hasNext|next)"
             + "|nio/ByteBuffer\\.(wrap|getShort|getInt|getLong))");
@@ -57,12 +61,26 @@ final class ArrayFlowAnalysis {
     private record Invocation(String owner, String name, String descriptor, Map<Integer, BasicValue> trackedBySlot) {}
 
     private final ClassLoader loader;
+    /** Whether one of {@link #REFERENCE_READERS} can run the code of a tracked record, which implements its interface. */
+    private final boolean hasCallbackRecord;
+
     private final Map<String, ClassNode> classesByName = new HashMap<>();
     private final Map<Invocation, Effect> effectsByInvocation = new HashMap<>();
     private int callDepth;
 
-    ArrayFlowAnalysis(ClassLoader loader) {
+    /** The tracked references are parts of a recordType. */
+    ArrayFlowAnalysis(ClassLoader loader, Class<?> recordType) {
         this.loader = loader;
+        this.hasCallbackRecord = hasCallbackRecord(recordType);
+    }
+
+    private static boolean hasCallbackRecord(Class<?> type) {
+        return type.isRecord()
+                && (Stream.of(List.class, Iterator.class, Supplier.class)
+                                .anyMatch(other -> other.isAssignableFrom(type))
+                        || RecordSchema.getSchema(type).components().stream()
+                                .anyMatch(component -> hasCallbackRecord(
+                                        component.type().getInnermostType().javaType())));
     }
 
     /** Returns false if the constructor of the record owner only reads the parameter in slot, and stores it in that record. */
@@ -133,8 +151,11 @@ final class ArrayFlowAnalysis {
     /** At least one of operands, which include the receiver, is tracked. */
     private Effect getCallEffect(MethodInsnNode call, List<? extends BasicValue> operands) {
         String methodName = call.owner + "." + call.name;
-        if (REFERENCE_READERS.matcher(methodName).matches()) {
+        if (!hasCallbackRecord && REFERENCE_READERS.matcher(methodName).matches()) {
             return Effect.RETURNS;
+        }
+        if (methodName.equals("java/lang/Record.<init>")) {
+            return Effect.READS;
         }
         if (methodName.equals("java/lang/System.arraycopy")) {
             // No tracked value is an array of references, so the destination receives none.

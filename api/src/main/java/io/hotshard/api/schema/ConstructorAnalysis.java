@@ -64,7 +64,7 @@ final class ConstructorAnalysis {
     }
 
     private static boolean mayChangeParameter(RecordSchema schema, int slot) {
-        return new ArrayFlowAnalysis(schema.recordType().getClassLoader())
+        return new ArrayFlowAnalysis(schema.recordType().getClassLoader(), schema.recordType())
                 .mayConstructorChangeArrays(
                         Type.getInternalName(schema.recordType()), getConstructorDescriptor(schema), slot);
     }

@@ -70,7 +70,7 @@ public final class HomeInference {
 
     private boolean maySelectorChangeArrays() {
         SerializedLambda lambda = Objects.requireNonNull(describeLambda(selector));
-        return new ArrayFlowAnalysis(selector.getClass().getClassLoader())
+        return new ArrayFlowAnalysis(selector.getClass().getClassLoader(), function.getArgumentType())
                 .mayMethodChangeArrays(
                         lambda.getImplClass(), lambda.getImplMethodName(), lambda.getImplMethodSignature());
     }

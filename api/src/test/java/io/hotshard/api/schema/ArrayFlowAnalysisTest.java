@@ -2,6 +2,7 @@ package io.hotshard.api.schema;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.URL;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -160,6 +162,31 @@ final class ArrayFlowAnalysisTest {
                 types.stream()
                         .map(type -> ConstructorAnalysis.mayChangeArray(type, List.of("key", "bytes")))
                         .toList());
+    }
+
+    @Test
+    @SuppressWarnings("ArrayRecordComponent")
+    void reportsChangeByRecordThatImplementsJdkInterface() {
+        record Counter(byte[] bytes) implements Iterator<Byte> {
+            @Override
+            public boolean hasNext() {
+                return true;
+            }
+
+            @Override
+            public Byte next() {
+                return bytes[0]++;
+            }
+        }
+        record Advancing(Counter counter) {
+            Advancing {
+                Iterator<Byte> iterator = counter;
+                iterator.next();
+            }
+        }
+
+        assertEquals(1, new Advancing(new Counter(new byte[1])).counter().bytes()[0]);
+        assertTrue(ConstructorAnalysis.mayChangeArray(Advancing.class, List.of("counter", "bytes")));
     }
 
     private static List<String> combineCode(List<String> expressions, List<String> statements) {
