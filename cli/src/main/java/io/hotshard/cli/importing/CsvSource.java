@@ -81,15 +81,21 @@ public final class CsvSource implements RowSource {
         allowsBlankId = idKind == Kind.STRING || idKind == Kind.BYTE_ARRAY;
     }
 
-    /** Consumes a first line such as sep=; that spreadsheets accept, without its line break, so that it counts as an empty row. */
+    /** Consumes a first line such as sep=; or "sep=;" that spreadsheets accept, without its line break, so that it counts as an empty row. */
     private static char readDeclaredDelimiter(BufferedReader reader, char defaultDelimiter) throws IOException {
-        reader.mark(DECLARATION_PREFIX.length() + 1);
+        reader.mark(DECLARATION_PREFIX.length() + "\";\"".length());
+        boolean isQuoted = reader.read() == '"';
+        if (!isQuoted) {
+            reader.reset();
+        }
         StringBuilder prefix = new StringBuilder();
         while (prefix.length() < DECLARATION_PREFIX.length()) {
             prefix.append((char) reader.read());
         }
         int character = reader.read();
-        if (DECLARATION_PREFIX.equalsIgnoreCase(prefix.toString()) && DELIMITERS.indexOf(character) >= 0) {
+        if (DECLARATION_PREFIX.equalsIgnoreCase(prefix.toString())
+                && DELIMITERS.indexOf(character) >= 0
+                && (!isQuoted || reader.read() == '"')) {
             return (char) character;
         }
         reader.reset();

@@ -204,6 +204,7 @@ final class RowSourceTest {
 
         assertEquals(List.of(JSON_LINE), readRows(openText(text, null)));
         assertError("line 4: fanId must be", () -> readRows(openText(text + "x; a; b", null)));
+        assertEquals(List.of(JSON_LINE), readRows(openText(text.replace("sep=;", "\"sep=;\""), null)));
     }
 
     @Test
