@@ -24,10 +24,10 @@ A deploy, a rollback or a node's replaced jar adds the running jar to the legacy
 - A call that has followed an array's record looks up too. That covers a result which 0.4.0's Java client stores after two records: `restore` can keep the first record and lose the second.
 
 ## Cost
-Only applications with such a function pay, including those whose constructor passes the array to a method of the JDK.
+Only applications with such a function pay, including those whose use of the array [cannot be proved harmless](array-change-is-missed.md).
 
-- Each replaced jar stays until its results expire. Calls wait while a node loads it.
-- For about a minute after a deploy, and for older IDs, writes with such a home or a computed one run the replaced constructor on one thread, and read one more partition.
+- Each replaced jar stays until its results expire. Writes with a `byte[]` home wait while a node loads it.
+- For about a minute after a deploy, and for older IDs, [that function's writes](retained-jar-runs-other-selectors.md) run the replaced constructor on one thread, and read one more partition. One node served about a third of its usual rate.
 - While that constructor exceeds its limits or is quarantined, those IDs get `OVERLOADED` with `UNKNOWN`.
 
 ## What remains
