@@ -10,4 +10,4 @@
 
 **Cost.** The default pool holds about 60,000 small calls in full batches, beyond which requests get `OVERLOADED`.
 
-**Tests.** `RequestClassTest`. `HttpAdmissionTest.holdsLargeBodyPermitUntilBatchEnds` now has the default budget, since its 64 full batches exceed the small one.
+**Tests.** `RequestClassTest`.

@@ -35,20 +35,24 @@ class HttpAdmissionTest {
 
     private final HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(32 << 20), 14 << 20);
-    private HttpAdmission admission = new HttpAdmission(new ConnectionLimit(10_000), budget);
-    /** Every call of a batch ends with this. */
+    private final HttpAdmission admission = new HttpAdmission(new ConnectionLimit(10_000), budget);
+    /** Every call of a batch ends with this, except the first completedCallCount. */
     private final CompletableFuture<byte[]> line = new CompletableFuture<>();
 
     private final List<ChannelPromise> stalledWrites = new ArrayList<>();
     private long stalledBytes;
     private int batchCount;
+    private int completedCallCount;
     private int resultBytes = 10;
 
     @BeforeEach
     void addRoutes() {
         router.addRoute(HttpMethod.POST, FunctionRoutes.BATCH_PATH, Access.PUBLIC, _ -> {
             batchCount++;
-            return completedFuture(ApiResponse.createJsonLines(Collections.nCopies(CallBatch.MAX_CALL_COUNT, line)));
+            List<CompletableFuture<byte[]>> lines =
+                    new ArrayList<>(Collections.nCopies(CallBatch.MAX_CALL_COUNT, line));
+            Collections.fill(lines.subList(0, completedCallCount), completedFuture(new byte[1]));
+            return completedFuture(ApiResponse.createJsonLines(lines));
         });
         router.addRoute(
                 HttpMethod.POST,
@@ -76,8 +80,7 @@ class HttpAdmissionTest {
 
     @Test
     void holdsLargeBodyPermitUntilBatchEnds() {
-        // Only the permits may refuse a batch.
-        admission = new HttpAdmission(new ConnectionLimit(10_000), MemoryBudget.createDefault());
+        completedCallCount = CallBatch.MAX_CALL_COUNT - 1;
         String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 1);
         for (int index = 0; index < BodyLimiter.MAX_LARGE_BODY_COUNT; index++) {
             assertNull(createPeer().sendRequest(BATCH, body, AUTHORIZATION));
@@ -87,6 +90,24 @@ class HttpAdmissionTest {
         line.complete(new byte[1]);
         assertEquals(
                 200, createPeer().sendRequest(SINGLE_CALL, body, AUTHORIZATION).status());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void chargesNoMemoryForCompletedCallsOfWaitingBatch(int waitingCallCount) {
+        completedCallCount = CallBatch.MAX_CALL_COUNT - waitingCallCount;
+        long expectedBatchCount = budget.getLimitBytes(HeapPool.HTTP_REQUESTS) / (1024L * waitingCallCount + 256);
+        for (int index = 0; index < expectedBatchCount; index++) {
+            HttpPeer peer = createPeer();
+            peer.sendRequest(BATCH, "", AUTHORIZATION);
+            peer.channel.finishAndReleaseAll();
+        }
+        assertEquals(expectedBatchCount, batchCount);
+        assertEquals(
+                200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
+        line.complete(new byte[1]);
+        // An account reports small changes late.
+        assertEquals(0, budget.getHeap().getUsedBytes(HeapPool.HTTP_REQUESTS), 1024);
     }
 
     @ParameterizedTest
