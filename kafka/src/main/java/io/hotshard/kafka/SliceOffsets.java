@@ -2,6 +2,7 @@ package io.hotshard.kafka;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
@@ -9,26 +10,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * The offsets of one slice. Kafka keeps those of earlier slice counts, so each offset has a generation, which increases
  * whenever the count changes. The first slices of all counts determine it. A legacy offset, which release 0.4.0's plugin
- * writes, has none. It is resumed unless another count has run since it was written.
+ * writes, has none. It is resumed unless it is outdated, which means that another count has run since it was written.
  */
 final class SliceOffsets {
     private static final String CURSOR_KEY = "cursor";
     private static final String GENERATION_KEY = "generation";
     private static final String LEGACY_CHECKSUM_KEY = "legacyChecksum";
-    private static final String RESUMES_LEGACY_KEY = "resumesLegacy";
+    private static final String OUTDATED_OFFSETS_KEY = "outdatedOffsets";
 
     private final OffsetStorageReader reader;
     private final Map<String, String> partition;
     private final Map<String, String> firstPartition;
     private final long generation;
-    private final boolean resumesLegacyOffset;
+    private final int sliceIndex;
+
+    /** Identifies this count's legacy offsets at the generation's start. The old plugin has written any other one since. */
+    private final String outdatedOffsets;
 
     /** Of the other counts' legacy offsets. It tells the next generation whether the old plugin has run since. */
     private final long legacyChecksum;
 
     SliceOffsets(OffsetStorageReader reader, ConnectorSettings settings) {
         this.reader = reader;
-        partition = createPartition(settings.sliceIndex(), settings.sliceCount());
+        sliceIndex = settings.sliceIndex();
+        partition = createPartition(sliceIndex, settings.sliceCount());
         firstPartition = createPartition(0, settings.sliceCount());
         List<Map<String, String>> firstPartitions = IntStream.rangeClosed(1, ConnectorSettings.MAX_SLICE_COUNT)
                 .mapToObj(sliceCount -> createPartition(0, sliceCount))
@@ -49,9 +54,13 @@ final class SliceOffsets {
                 && offsets.values().stream()
                         .noneMatch(offset -> parseGeneration(offset) == maxGeneration
                                 && parseNumber(offset, LEGACY_CHECKSUM_KEY) == totalChecksum);
-        resumesLegacyOffset = generation == 1
-                || followsRollback
-                || (isLatestCount && firstOffset != null && Boolean.TRUE.equals(firstOffset.get(RESUMES_LEGACY_KEY)));
+        if (generation == 1 || followsRollback) {
+            outdatedOffsets = "";
+        } else if (isLatestCount && firstOffset != null) {
+            outdatedOffsets = String.valueOf(firstOffset.get(OUTDATED_OFFSETS_KEY));
+        } else {
+            outdatedOffsets = readLegacyOffsetIds(reader, settings.sliceCount());
+        }
     }
 
     Map<String, String> getPartition() {
@@ -66,16 +75,17 @@ final class SliceOffsets {
                 generation,
                 LEGACY_CHECKSUM_KEY,
                 legacyChecksum,
-                RESUMES_LEGACY_KEY,
-                resumesLegacyOffset);
+                OUTDATED_OFFSETS_KEY,
+                outdatedOffsets);
     }
 
     /** Returns an empty string if this generation has stored no cursor for the slice. */
     String readCursor() {
         Map<String, Object> offset = reader.offset(partition);
-        return offset != null && (isLegacy(offset) ? resumesLegacyOffset : parseGeneration(offset) == generation)
-                ? String.valueOf(offset.get(CURSOR_KEY))
-                : "";
+        boolean isCurrent = isLegacy(offset)
+                ? !outdatedOffsets.contains(formatLegacyOffsetId(sliceIndex, offset))
+                : parseGeneration(offset) == generation;
+        return offset != null && isCurrent ? String.valueOf(offset.get(CURSOR_KEY)) : "";
     }
 
     /** Another slice's snapshot must wait until the first has stored the generation, or a task of another count would miss it. */
@@ -83,6 +93,21 @@ final class SliceOffsets {
         return partition.equals(firstPartition)
                 || !readCursor().isEmpty()
                 || parseGeneration(reader.offset(firstPartition)) == generation;
+    }
+
+    private static String readLegacyOffsetIds(OffsetStorageReader reader, int sliceCount) {
+        List<Map<String, String>> partitions = IntStream.range(0, sliceCount)
+                .mapToObj(index -> createPartition(index, sliceCount))
+                .toList();
+        Map<Map<String, String>, Map<String, Object>> offsets = reader.offsets(partitions);
+        return IntStream.range(0, sliceCount)
+                .mapToObj(index -> formatLegacyOffsetId(index, offsets.get(partitions.get(index))))
+                .collect(Collectors.joining());
+    }
+
+    /** Returns an empty string for any other offset. */
+    private static String formatLegacyOffsetId(int sliceIndex, @Nullable Map<String, Object> offset) {
+        return isLegacy(offset) ? "[" + sliceIndex + ":" + computeLegacyChecksum(offset) + "]" : "";
     }
 
     private static Map<String, String> createPartition(int sliceIndex, int sliceCount) {

@@ -194,6 +194,18 @@ final class HotshardSourceTaskTest {
         assertFirstCursors(offsetsByPartition, "1/3 [resumed]", "0/3 [resumed]", "2/3 [resumed]", "0/1 [snapshot]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0/2", "1/2"})
+    void resumesAfterARollbackOfThePluginOfOneSlice(String slice) throws Exception {
+        Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+        storeLegacyOffsets(offsetsByPartition, "0/2", "1/2");
+        assertFirstCursors(offsetsByPartition, "0/1 [snapshot]", "0/2 [snapshot]", "0/2 [resumed]", "1/2 [snapshot]");
+
+        offsetsByPartition.put(Map.of("slice", slice), Map.of("cursor", "afterRollback"));
+
+        assertFirstCursors(offsetsByPartition, "0/2 [resumed]", "1/2 [resumed]", "1/2 [resumed]");
+    }
+
     @Test
     void resumesASliceAfterAnUpgradeWithoutTheFirstSlice() throws Exception {
         Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
