@@ -10,12 +10,12 @@ next changes. Each end replays the withheld changes from a log that can expire.
 **Fix.** A stream ends in three cases.
 
 1. A peer reports that the shard serves, and reaches a replica that has not reported the cursor's expiry. Successive surveys ask all peers in turn, and keep those that could read a shard. No test covers that rotation.
-2. The hosts of at least half of the nodes neither accept nor refuse a TCP connection. The host of a stopped or paused node does one of the two.
-3. Such hosts have a majority of the shard's replicas, and no readable shard has changes that an overdue loan withholds.
+2. More than half of the nodes are unreachable, or exactly half whose hosts neither accept nor refuse a TCP connection.
+3. Half of the nodes, or a majority of the shard's replicas, are unreachable, and no readable shard has changes that an overdue loan withholds.
 
-**What remains.** A host without power and one beyond a partition send the same, which is nothing. So case 2 also ends streams while those hosts are down, which loses withheld changes if the limits on bytes have released
-their log. Case 3 prefers a delay to that risk. A firewall that answers with resets counts as stopped nodes, unless the stream can read no shard at all.
+**What remains.** A node cannot tell stopped nodes from a [partition](rejecting-firewall-hides-shards.md). So case 2 also ends streams during an outage, which loses withheld changes if the limits on bytes have released
+their log. Case 3 prefers a delay to that risk.
 
-**Cost.** A stream without withheld changes now ends about every 25 s while the hosts of one shard's majority are down. Each survey opens one connection to each unreachable node.
+**Cost.** A stream without withheld changes ends about every 25 s while one shard's majority is down.
 
-**Test.** `ChangeFeedTest.distinguishesStoppedNodesFromAPartition` and its neighbors, `ChangeFeedScenarioTest.namesTheStoppedReplicaThatAloneHasTheNextChanges`, and `reproductions/found/recheck/stream-omits-shard-beyond-partition`.
+**Test.** `ChangeFeedTest.probesHalfOfTheHostsOnlyForWithheldChanges` and its neighbors, `ChangeFeedScenarioTest.namesTheStoppedReplicaThatAloneHasTheNextChanges`, and `reproductions/found/recheck/stream-omits-shard-beyond-partition`.

@@ -19,7 +19,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,25 +60,36 @@ public final class ServingShardMonitor {
         return lastResult.test(shard);
     }
 
-    /** Calls never overlap. */
+    /**
+     * Unreachable nodes can be stopped or beyond a partition. The end of a stream puts its withheld changes at risk, so those
+     * need more evidence of a partition. Calls never overlap.
+     */
     Predicate<UnreadableShard> surveyPeers() {
         ClusterStatus status = admin.getClusterStatus();
         Map<Integer, Reachability> reportsByNodeId = new ConcurrentHashMap<>();
-        Set<Integer> cutNodeIds = ConcurrentHashMap.newKeySet();
+        List<NodeSummary> cutNodes =
+                status.nodes().stream().filter(node -> !node.reachable()).toList();
+        Set<Integer> cutNodeIds = cutNodes.stream().map(NodeSummary::nodeId).collect(Collectors.toSet());
+        boolean isHalfCut = 2 * cutNodes.size() == status.nodes().size();
+        AtomicBoolean hasAnsweringHost = new AtomicBoolean();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int nodeId : selectPeerNodeIds(status.nodes())) {
                 executor.execute(() -> fetchReport(nodeId, reportsByNodeId));
             }
-            status.nodes().stream()
-                    .filter(node -> !node.reachable())
-                    .forEach(node -> executor.execute(() -> {
-                        if (isHostUnreachable.test(node)) {
-                            cutNodeIds.add(node.nodeId());
-                        }
-                    }));
+            if (isHalfCut) {
+                cutNodes.forEach(node -> executor.execute(() -> {
+                    if (!isHostUnreachable.test(node)) {
+                        hasAnsweringHost.set(true);
+                    }
+                }));
+            }
         }
         readerNodeIds.clear();
-        return shard -> findReader(shard, reportsByNodeId) || canServeBeyondPartition(shard, status, cutNodeIds);
+        boolean assumesPartition =
+                2 * cutNodes.size() > status.nodes().size() || (isHalfCut && !hasAnsweringHost.get());
+        return shard -> findReader(shard, reportsByNodeId)
+                || assumesPartition
+                || (!shard.hasWithheldChanges() && (isHalfCut || canServeBeyondPartition(shard, status, cutNodeIds)));
     }
 
     private Set<Integer> selectPeerNodeIds(List<NodeSummary> nodes) {
@@ -122,18 +135,15 @@ public final class ServingShardMonitor {
         return false;
     }
 
-    /** The hosts of cutNodeIds can also be down. So unless they are half of all, that guess must put no withheld change at risk. */
     private static boolean canServeBeyondPartition(
             UnreadableShard shard, ClusterStatus status, Set<Integer> cutNodeIds) {
-        return 2 * cutNodeIds.size() >= status.nodes().size()
-                || (!shard.hasWithheldChanges()
-                        && !Collections.disjoint(cutNodeIds, shard.sourceNodeIds())
-                        && status.shards().stream()
-                                .anyMatch(summary -> summary.shardId() == shard.shardId()
-                                        && summary.hasMajority(replica -> cutNodeIds.contains(replica.nodeId()))));
+        return !Collections.disjoint(cutNodeIds, shard.sourceNodeIds())
+                && status.shards().stream()
+                        .anyMatch(summary -> summary.shardId() == shard.shardId()
+                                && summary.hasMajority(replica -> cutNodeIds.contains(replica.nodeId())));
     }
 
-    /** The host of a stopped or paused node refuses or accepts a connection, so no partition lies before it. */
+    /** The host of a stopped or paused node refuses or accepts a connection. So can a firewall or a proxy, during a partition. */
     private static boolean isHostUnreachable(NodeSummary node) {
         InetSocketAddress address = Addresses.parseAddress(node.address());
         try (Socket socket = new Socket()) {

@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -156,10 +157,14 @@ final class ChangeFeedTest {
                 && !monitor.isServing(new UnreadableShard(absentShardId, nodeIds, false))
                 // Only the stopped replica has the next changes.
                 && !monitor.isServing(new UnreadableShard(0, List.of(2), false)));
+
+        // Node 0 cannot tell this from a partition by a firewall that rejects connections.
+        cluster.stopNode(1);
+        cluster.waitForStatus(_ -> monitor.isServing(new UnreadableShard(absentShardId, nodeIds, true)));
     }
 
     @Test
-    void distinguishesStoppedNodesFromAPartition() throws IOException {
+    void probesHalfOfTheHostsOnlyForWithheldChanges() throws IOException {
         startCluster(4, Transport.PLAINTEXT, Map.of(), null);
         List<Integer> nodeIds = cluster.admin.getClusterState().getShard(0).getDataNodeIds();
         int ownNodeId = nodeIds.getFirst();
@@ -172,11 +177,9 @@ final class ChangeFeedTest {
                 .surveyPeers()
                 .test(shard));
 
-        cluster.stopNode(IntStream.range(0, 4)
-                .filter(nodeId -> !nodeIds.contains(nodeId))
-                .sum());
-        assertFalse(
-                new ServingShardMonitor(ownNodeId, cluster.admin).surveyPeers().test(shard));
+        Predicate<UnreadableShard> isServing = new ServingShardMonitor(ownNodeId, cluster.admin).surveyPeers();
+        assertFalse(isServing.test(shard));
+        assertTrue(isServing.test(new UnreadableShard(shard.shardId(), nodeIds, false)));
     }
 
     @Test
@@ -197,7 +200,7 @@ final class ChangeFeedTest {
         cluster.stopNode(nodeIds.get(2));
         cluster.waitForStatus(status -> status.shards().getFirst().leaderNodeId() == null);
 
-        return new ServingShardMonitor(nodeIds.getFirst(), cluster.admin, _ -> true)
+        return new ServingShardMonitor(nodeIds.getFirst(), cluster.admin)
                 .surveyPeers()
                 .test(new UnreadableShard(0, nodeIds, hasWithheldChanges));
     }
