@@ -4,11 +4,11 @@
 
 **Cause.** The documented settings left Kafka's limits of 1 MiB in force, and the documented remedy lost tombstones.
 
-**Fix.** The documented settings raise the producer's limit and compress, so the row arrives as JSON. Without them, the task sends a row that the producer would refuse as Base64 of its gzip, with the header `hotshard.encoding`, and logs a warning.
+**Fix.** The documented settings raise the producer's limit and compress, so the row arrives as JSON. Without them, the task logs the row's table and key and the setting, and fails until the limit is raised.
 
 The plain JSON cannot arrive with Kafka's defaults. The worker builds the producer only from its own settings and the stored ones of the connector, and the producer checks the uncompressed size. Skipping the row would lose a change, and
 parts with one key would not survive compaction.
 
-**Cost.** A consumer must decode such a value. It is no JSON, so a consumer that does not fails instead of misreading it. A task cannot see a limit that only the worker's settings raise, so those users must repeat it in the connector's.
+[Compressing the value](kafka-upgrade-turns-json-into-base64.md) was tried and undone.
 
-**Test.** `HotshardSourceTaskTest.compressesOnlyARowThatTheProducerWouldRefuse`, and the original script with Kafka's defaults. `reproductions/known/conformance/kafka-task-fails-forever-on-large-row` has the manual's settings.
+**Test.** `reproductions/known/conformance/kafka-task-fails-forever-on-large-row` has the manual's settings. `kafka-defaults-refuse-large-row` beside it has Kafka's defaults, and still fails.

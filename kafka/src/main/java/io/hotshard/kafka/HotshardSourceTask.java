@@ -1,17 +1,12 @@
 package io.hotshard.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -158,34 +153,22 @@ public final class HotshardSourceTask extends SourceTask {
         String table = change.required("table").asText();
         String key = change.required("key").toString();
         String value = row == null ? null : row.toString();
-        SourceRecord record;
         if (value != null && sizeLimit.isExceededBy(key, value)) {
+            // The producer's exception names no row.
             LOGGER.warn(
-                    "Compressing a row of table {} with commitId={}, whose JSON exceeds {}={}",
+                    "The row with table={} key={} has {} characters of JSON. If the task fails with RecordTooLargeException,"
+                            + " raise {} above {}, and restart it",
                     table,
-                    change.path("commitId"),
+                    key,
+                    value.length(),
                     RecordSizeLimit.MAX_REQUEST_SIZE,
                     sizeLimit.maxBytes());
-            record = createRecord(table, key, compressValue(value));
-            record.headers().addString("hotshard.encoding", "gzip+base64");
-        } else {
-            record = createRecord(table, key, value);
         }
+        SourceRecord record = createRecord(table, key, value);
         for (String name : List.of("type", "commitId", "timeMs")) {
             record.headers().addString("hotshard." + name, change.required(name).asText());
         }
         return record;
-    }
-
-    /** A row has at most 64 KiB, so nearly all of a larger JSON text is repeated field names. */
-    private static String compressValue(String value) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
-            output.write(value.getBytes(StandardCharsets.UTF_8));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return Base64.getEncoder().encodeToString(bytes.toByteArray());
     }
 
     private SourceRecord createRecord(String topicSuffix, String key, @Nullable String value) {

@@ -4,7 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 
 /**
- * The largest record that the worker's producer accepts, according to the connector's settings. A task cannot change it.
+ * The largest record that the worker's producer accepts, according to the connector's settings. The worker's own
+ * settings, which a task cannot read, can allow more.
  *
  * @param escapesStrings whether the converter can write a value as a JSON string
  */

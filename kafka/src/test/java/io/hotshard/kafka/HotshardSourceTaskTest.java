@@ -1,7 +1,6 @@
 package io.hotshard.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,7 +12,6 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -22,7 +20,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -215,7 +211,7 @@ final class HotshardSourceTaskTest {
     }
 
     @Test
-    void compressesOnlyARowThatTheProducerWouldRefuse() throws Exception {
+    void sendsJsonAboveTheConnectorsSizeLimit() throws Exception {
         String put =
                 "{\"type\":\"PUT\",\"table\":\"holds\",\"key\":{\"id\":1},\"row\":%s,\"timeMs\":5,\"commitId\":7}\n";
         String seat = "{\"isSold\":false,\"isAccessible\":false},";
@@ -232,28 +228,7 @@ final class HotshardSourceTaskTest {
             List<SourceRecord> records = task.poll();
             task.stop();
             assertEquals(fittingRow, records.getFirst().value());
-            assertNull(records.getFirst().headers().lastWithName("hotshard.encoding"));
-            assertEquals(
-                    "gzip+base64",
-                    records.get(1).headers().lastWithName("hotshard.encoding").value());
-            byte[] compressed =
-                    Base64.getDecoder().decode((String) records.get(1).value());
-            assertEquals(
-                    largeRow,
-                    new String(
-                            new GZIPInputStream(new ByteArrayInputStream(compressed)).readAllBytes(),
-                            StandardCharsets.UTF_8));
-
-            Map<String, String> properties = new HashMap<>(createProperties(1));
-            properties.remove("value.converter");
-            task.start(properties);
-            assertNotNull(task.poll().getFirst().headers().lastWithName("hotshard.encoding"));
-            task.stop();
-
-            properties.put("producer.override.max.request.size", "33554432");
-            task.start(properties);
-            assertEquals(largeRow, task.poll().get(1).value());
-            task.stop();
+            assertEquals(largeRow, records.get(1).value());
         } finally {
             node.stop(0);
         }
