@@ -107,7 +107,7 @@ class HttpAdmissionTest {
                 200, createPeer().sendRequest(SINGLE_CALL, "", AUTHORIZATION).status());
         line.complete(new byte[1]);
         // An account reports small changes late.
-        assertEquals(0, budget.getHeap().getUsedBytes(HeapPool.HTTP_REQUESTS), 1024);
+        assertTrue(Math.abs(budget.getHeap().getUsedBytes(HeapPool.HTTP_REQUESTS)) <= 1024);
     }
 
     @ParameterizedTest
