@@ -65,6 +65,7 @@ final class UtilizationBalancerTest {
     }
 
     private static FollowerStatus createFollower(int nodeId, int speed, int utilizationPercent) {
-        return new FollowerStatus(nodeId, true, true, true, 0, speed, new MachineLoad(speed, utilizationPercent, 0));
+        return new FollowerStatus(
+                nodeId, true, true, true, true, 0, speed, new MachineLoad(speed, utilizationPercent, 0));
     }
 }

@@ -48,12 +48,19 @@ public record ReplicaStatus(
         ARBITER
     }
 
-    /** The leader's view of a follower. cpuSpeed is how fast that would be as a leader, or 0 if unknown. */
+    /**
+     * The leader's view of a follower.
+     *
+     * @param caughtUp whether it lacks so few entries that the shard could rely on it without a pause
+     * @param lagBounded whether it may become a voter, which also holds if its disk or link keeps it seconds behind
+     * @param cpuSpeed how fast it would be as a leader, or 0 if unknown
+     */
     public record FollowerStatus(
             int nodeId,
             boolean reachable,
             boolean verified,
             boolean caughtUp,
+            boolean lagBounded,
             long lagEntries,
             int cpuSpeed,
             MachineLoad machine) {}

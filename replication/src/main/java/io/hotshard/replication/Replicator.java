@@ -331,6 +331,7 @@ final class Replicator {
                 nodeId,
                 isReachable(),
                 isVerified(),
+                isCaughtUp(),
                 hasBoundedLag(),
                 log.getLastIndex() - heldIndex,
                 cpuSpeed,

@@ -1,6 +1,8 @@
 package io.hotshard.replication;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.replication.TestCluster.Packet;
 import java.util.List;
@@ -86,6 +88,12 @@ final class LearnerRateTest {
             cluster.runForMs(1);
         }
         assertEquals(1, leader.getMembership().committedVersion());
+        ReplicaStatus.FollowerStatus status = leader.replica.getStatus().followers().stream()
+                .filter(follower -> follower.nodeId() == learner.nodeId)
+                .findFirst()
+                .orElseThrow();
+        assertTrue(status.lagBounded(), status::toString);
+        assertFalse(status.caughtUp(), status::toString);
     }
 
     @Test
