@@ -244,7 +244,7 @@ final class ReportBuilder {
                 status.replica().term(),
                 status.replica().membership().committedVersion(),
                 listReplicaNodeIds(status, FollowerStatus::reachable),
-                listReplicaNodeIds(status, ReportBuilder::isReady),
+                listReplicaNodeIds(status, ReportBuilder::isPromotable),
                 !rangeStatus.restoring()
                         && !status.replica().membership().hasArbiter()
                         && followers.stream().allMatch(ReportBuilder::isReady),
@@ -275,6 +275,10 @@ final class ReportBuilder {
                         Stream.of(leader.nodeId()),
                         leader.replica().followers().stream().filter(condition).map(FollowerStatus::nodeId))
                 .toList();
+    }
+
+    private static boolean isPromotable(FollowerStatus follower) {
+        return follower.reachable() && follower.verified() && follower.lagBounded();
     }
 
     private static boolean isReady(FollowerStatus follower) {

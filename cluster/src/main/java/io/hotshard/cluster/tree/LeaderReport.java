@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param membershipVersion the version of the shard's last completed membership change
  * @param reachableNodeIds the replicas that answer the leader, itself included
- * @param readyNodeIds those of them that are verified and caught up
+ * @param readyNodeIds those of them that are verified and have a bounded lag, as a promotion requires
  * @param healthy whether all replicas are ready, none is an arbiter, and no restore is unfinished
  * @param ownedRanges omits a range until its arrival has committed
  * @param refusedMove the shard's outgoing move, if its destination has refused it
