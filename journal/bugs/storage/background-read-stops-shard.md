@@ -11,6 +11,4 @@ by then as a follower if any other can lead.
 
 **Cost.** A move, a backup or a consumer waits for the fault to end, for up to a minute.
 
-**Limit.** A wrong checksum in these reads still restarts the replica.
-
 **Tests.** `IncrementPlannerTest`, `EvictedResultsTest.repeatsFilteringAndMergeAfterReadError`, `LeaderReadFaultTest.restartsNoLeaderWhoseMoveCannotReadResults` and `ChangeFeedScenarioTest.restartsNoReplicaAfterABriefReadFault`.

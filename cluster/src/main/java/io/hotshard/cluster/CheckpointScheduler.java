@@ -32,6 +32,9 @@ final class CheckpointScheduler {
     /** An early checkpoint writes at most this many times the log bytes that it frees. */
     private static final int MAX_WRITE_AMPLIFICATION = 8;
 
+    /** The feed and backups repeat a failed read every second, so a brief fault causes no checkpoint. */
+    private static final int LOG_READ_ERRORS_PER_CHECKPOINT = 5;
+
     private final Replica replica;
     private final SegmentedLog log;
     private final ReadRetrier retrier;
@@ -96,6 +99,7 @@ final class CheckpointScheduler {
         if (hasFiles && nowNs >= nextCleanupNs) {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
+            checkResultFiles();
             if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
                 ageLimit.poll(nowNs, disk.estimateTimeMs(), (long) (disk.getMaxLogAgeMs() / intervalFactor));
                 replaceUnreadableFiles();
@@ -116,9 +120,19 @@ final class CheckpointScheduler {
 
     /** The rows in memory are intact, so a checkpoint repairs both the log and the rows file without a restart. */
     private void replaceUnreadableFiles() {
-        if (handledReadErrorCount < replica.getPeerReadErrorCount()) {
-            handledReadErrorCount = replica.getPeerReadErrorCount();
+        long readErrorCount =
+                replica.getPeerReadErrorCount() + log.getReadErrorCount() / LOG_READ_ERRORS_PER_CHECKPOINT;
+        if (handledReadErrorCount < readErrorCount) {
+            handledReadErrorCount = readErrorCount;
             ageLimit.requireCheckpoint(store.getCheckpointPosition().index() + 1);
+        }
+    }
+
+    /** Only a follower can ask to be rebuilt. */
+    private void checkResultFiles() {
+        store.verifyFailedResultFile();
+        if (store.hasDamagedResultFile()) {
+            replica.handleReadError();
         }
     }
 

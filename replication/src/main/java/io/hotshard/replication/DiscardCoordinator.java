@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.RebuildPermit;
 import java.util.HashMap;
@@ -14,6 +15,9 @@ final class DiscardCoordinator {
     /** Within this time, other replicas whose files were removed at once have reported that too. */
     private static final long REMOVAL_DELAY_NS = 1_000_000_000;
 
+    /** Within this many election timeouts, a follower that has received a rebuild permit is closed or unverified. */
+    private static final int REBUILD_EXCLUSION_FACTOR = 10;
+
     /** The entry at index was appended after the first arrival of requestId. */
     private record Rebuild(long requestId, long index) {}
 
@@ -24,6 +28,8 @@ final class DiscardCoordinator {
     private final Map<Integer, Rebuild> rebuildsByNodeId = new HashMap<>();
     private final Map<Integer, Long> permitSequencesByNodeId = new HashMap<>();
     private final Map<Integer, Long> removalTimesNsByNodeId = new HashMap<>();
+    private int rebuiltNodeId = Frames.NO_NODE;
+    private long rebuildExclusionEndNs = Long.MIN_VALUE;
 
     DiscardCoordinator(
             ReplicaContext context, Replicators replicators, long termStartIndex, LongSupplier noOpAppender) {
@@ -63,8 +69,15 @@ final class DiscardCoordinator {
         if (rebuild == null || rebuild.requestId() != requestId) {
             rebuildsByNodeId.put(follower.getNodeId(), new Rebuild(requestId, noOpAppender.getAsLong()));
         } else if (Math.min(context.applier.getCommitIndex(), computeIndexStoredWithout(follower)) >= rebuild.index()) {
+            rebuiltNodeId = follower.getNodeId();
+            rebuildExclusionEndNs = context.getNowNs() + REBUILD_EXCLUSION_FACTOR * context.electionTimeoutNs;
             context.sendMessage(follower.getNodeId(), new RebuildPermit(context.createHeader(), requestId));
         }
+    }
+
+    /** Returns whether another follower can still appear verified, although it has a rebuild permit. */
+    boolean isRebuildingOtherFollower(int nodeId) {
+        return nodeId != rebuiltNodeId && context.getNowNs() < rebuildExclusionEndNs;
     }
 
     /** A follower ignores a permit once it has received a later frame, so the answer to that frame shows the outcome. */

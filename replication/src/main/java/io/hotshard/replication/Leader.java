@@ -128,7 +128,10 @@ final class Leader implements Role {
         Replicator replicator = replicators.findReplicator(senderNodeId);
         boolean isOpen = request.header().incarnation() != Identity.NO_INCARNATION;
         // An open replica still votes, so the shard must be able to commit without it.
-        if (replicator != null && (!isOpen || replicators.hasVerifiedQuorumWithout(replicator))) {
+        if (replicator != null
+                && (!isOpen
+                        || (replicators.hasVerifiedQuorumWithout(replicator)
+                                && !discardCoordinator.isRebuildingOtherFollower(senderNodeId)))) {
             discardCoordinator.handleRebuildRequest(replicator, request.requestId());
         }
     }

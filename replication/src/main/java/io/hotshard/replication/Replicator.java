@@ -588,7 +588,7 @@ final class Replicator {
             return;
         }
         reading = true;
-        log.readEntriesForPeer(
+        log.readEntries(
                 nextIndex,
                 RaftLog.CHUNK_BYTES,
                 entries -> {

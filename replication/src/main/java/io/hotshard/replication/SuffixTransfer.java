@@ -42,7 +42,7 @@ final class SuffixTransfer {
             return;
         }
         reading = true;
-        log.readEntriesForPeer(
+        log.readEntries(
                 previous.index() + 1,
                 RaftLog.CHUNK_BYTES,
                 entries -> {

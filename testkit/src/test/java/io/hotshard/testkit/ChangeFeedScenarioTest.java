@@ -84,6 +84,28 @@ final class ChangeFeedScenarioTest {
     }
 
     @Test
+    void replacesLogFilesThatTheFeedCannotRead() throws IOException {
+        RangeCursor cursor = locatePresent(false);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.cluster.runFor(3_000);
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        int openCount = follower.getOpenCount();
+        follower.failReads(follower.getFiles().listFiles().stream()
+                .filter(name -> name.startsWith("log-"))
+                .sorted()
+                .findFirst()
+                .orElseThrow());
+        sendRequest(follower, createRead(cursor, SourceCost.FOLLOWER));
+        scenario.cluster.runFor(15_000);
+        assertEquals(openCount, follower.getOpenCount());
+
+        scenario.cluster.restartAfterPowerLoss();
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+    }
+
+    @Test
     void refusesReadsWithoutExpiringTheCursorWhileRetainedFilesAreUnreadable() throws IOException {
         RangeCursor cursor = locatePresent(false);
         overwriteRow(300);

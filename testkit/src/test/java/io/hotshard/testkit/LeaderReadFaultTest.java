@@ -14,6 +14,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** For one second, a leader cannot read the stored result that a retry needs. Its files are intact. */
 final class LeaderReadFaultTest {
@@ -66,6 +68,50 @@ final class LeaderReadFaultTest {
         assertNotNull(leader.findStatus(), "the replica is closed");
         assertEquals(openCount, leader.getOpenCount());
         assertNotEquals(leader, scenario.getLeader(HOME));
+        assertShardServes();
+    }
+
+    @ParameterizedTest(name = "hasWrongChecksum={0}")
+    @ValueSource(booleans = {false, true})
+    void rebuildsReplicaWhoseRetryFindsLastingFault(boolean hasWrongChecksum) throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        if (hasWrongChecksum) {
+            for (String name : leader.getFiles().listFiles()) {
+                if (name.startsWith("results-")) {
+                    leader.flipBits(name, 256);
+                }
+            }
+        } else {
+            leader.failReads("results-");
+        }
+        firstRequest.sendTo(leader);
+        scenario.cluster.runFor(200);
+        assertNotNull(leader.findStatus(), "the replica has closed without a permit");
+        assertEquals(1, leader.getOpenCount());
+
+        scenario.cluster.runFor(80_000);
+        scenario.cluster.restartAfterPowerLoss();
+
+        assertShardServes();
+    }
+
+    @Test
+    void closesOnlyOneReplicaIfAllHaveUnreadableResultFiles() throws IOException {
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            host.failReads("results-");
+        }
+        for (int count = 0; count < 3; count++) {
+            firstRequest.sendTo(scenario.getLeader(HOME));
+            scenario.cluster.runFor(300);
+        }
+        scenario.cluster.runFor(30_000);
+
+        assertEquals(
+                1,
+                scenario.getHosts(HOME).stream()
+                        .filter(host -> host.findStatus() == null)
+                        .count());
+        scenario.getHosts(HOME).forEach(host -> host.getFiles().cancelReadFailures());
         assertShardServes();
     }
 

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.OptionalReads;
+import io.hotshard.storage.disk.UnreadableFileException;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.VerifyingReader;
 import io.hotshard.storage.log.LogPosition;
@@ -28,7 +29,6 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     private final Checkpoint checkpoint;
     private final int chunkBytes;
     private final BooleanSupplier onReadError;
-    private final Consumer<String> onDamagedFile;
     private boolean isClosed;
 
     // Used only by BACKGROUND tasks.
@@ -36,14 +36,7 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     private ByteBuffer unreadHeader = ByteBuffer.allocate(0);
     private boolean isStarted;
 
-    /** onDamagedFile gets a file's name, on a disk thread. */
-    CheckpointSource(
-            Disk disk,
-            Checkpoint checkpoint,
-            int chunkBytes,
-            BooleanSupplier onReadError,
-            Consumer<String> onDamagedFile) {
-        this.onDamagedFile = onDamagedFile;
+    CheckpointSource(Disk disk, Checkpoint checkpoint, int chunkBytes, BooleanSupplier onReadError) {
         this.disk = disk;
         this.checkpoint = checkpoint;
         this.chunkBytes = chunkBytes;
@@ -76,8 +69,7 @@ final class CheckpointSource implements CheckpointTransfer.Source {
                 Disk.Queue.BACKGROUND,
                 this::readNextChunk,
                 onCompleted,
-                () -> isClosed || onReadError.getAsBoolean(),
-                DamagedFileException.class::isInstance);
+                () -> isClosed || onReadError.getAsBoolean());
     }
 
     @Override
@@ -104,8 +96,10 @@ final class CheckpointSource implements CheckpointTransfer.Source {
         byte[] chunk = new byte[(int) Math.min(chunkBytes, reader.getRemainingBytes())];
         try {
             reader.read(files, chunk, chunk.length);
-        } catch (DamagedFileException e) {
-            onDamagedFile.accept(e.getFileName());
+        } catch (DamagedFileException | UnreadableFileException e) {
+            checkpoint.resultFiles().stream()
+                    .filter(file -> file.getFile().getName().equals(reader.getFileName()))
+                    .forEach(file -> file.setFailedRead(true));
             throw e;
         }
         if (reader.getRemainingBytes() == 0) {

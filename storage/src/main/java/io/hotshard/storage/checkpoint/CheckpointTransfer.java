@@ -56,7 +56,7 @@ public interface CheckpointTransfer {
      */
     Source openSource(BooleanSupplier onReadError);
 
-    /** Returns whether a source has found damage in a result file of the checkpoint, which later checkpoints share. */
+    /** Returns whether a result file is damaged or stays unreadable. A new checkpoint would share it. */
     default boolean hasDamagedResultFile() {
         return false;
     }

@@ -8,6 +8,7 @@ import io.hotshard.storage.files.ObsoleteFiles;
 import io.hotshard.storage.files.SharedFile;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultFile;
+import io.hotshard.storage.results.ResultFileVerifier;
 import io.hotshard.storage.results.ResultSelector;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.results.SpillingResultStore;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ public final class CheckpointedShardStore implements ShardStore {
     private final FileAllocator allocator;
     private final CopySizes sizes;
     private final SpillingResultStore results;
+    private final ResultFileVerifier verifier;
     private final boolean wasDamaged;
     /** The files of a damaged checkpoint, which are kept until a new one is durable. */
     private final List<SharedFile> damagedFiles;
@@ -55,14 +58,12 @@ public final class CheckpointedShardStore implements ShardStore {
     private boolean isLoadingRows;
     private @Nullable CheckpointSink sink;
 
-    /** A disk thread sets it. */
-    private volatile @Nullable String damagedSourceFileName;
-
     private CheckpointedShardStore(Disk disk, Recovery recovery, long resultMemoryBytes, long hashSeed) {
         this.disk = disk;
         this.allocator = new FileAllocator(disk, recovery.nextFileNumber());
         this.sizes = CopySizes.fromMemoryBudget(resultMemoryBytes);
         this.results = new SpillingResultStore(disk, allocator, resultMemoryBytes, hashSeed);
+        this.verifier = new ResultFileVerifier(disk);
         this.wasDamaged = recovery.foundDamage();
         this.damagedFiles = new ArrayList<>(adoptFiles(disk, recovery.damagedFileNames()));
         this.rows = recovery.rows();
@@ -294,17 +295,24 @@ public final class CheckpointedShardStore implements ShardStore {
         if (durableCheckpoint == null || isCheckpointDiscarded()) {
             throw new IllegalStateException("there is no durable checkpoint to send");
         }
-        return new CheckpointSource(
-                disk, durableCheckpoint, sizes.chunkBytes(), onReadError, fileName -> damagedSourceFileName = fileName);
+        return new CheckpointSource(disk, durableCheckpoint, sizes.chunkBytes(), onReadError);
+    }
+
+    @Override
+    public void verifyFailedResultFile() {
+        verifier.verifyFailedFile(streamResultFiles());
     }
 
     @Override
     public boolean hasDamagedResultFile() {
-        String fileName = damagedSourceFileName;
-        return fileName != null
-                && durableCheckpoint != null
-                && durableCheckpoint.resultFiles().stream()
-                        .anyMatch(file -> file.getFile().getName().equals(fileName));
+        ResultFile file = verifier.findDamagedFile();
+        return file != null && streamResultFiles().anyMatch(file::equals);
+    }
+
+    private Stream<ResultFile> streamResultFiles() {
+        return Stream.concat(
+                durableCheckpoint == null ? Stream.empty() : durableCheckpoint.resultFiles().stream(),
+                results.getEvictedFiles().stream());
     }
 
     @Override

@@ -81,6 +81,9 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
      */
     void purgeResults(List<ResultSelector> selectors, long maxDelayMs);
 
+    /** Rereads a result file whose read has failed, which decides {@link #hasDamagedResultFile}. Call it about once a second. */
+    void verifyFailedResultFile();
+
     /** Frees the memory. No disk task may be running. */
     @Override
     void close();

@@ -1,5 +1,7 @@
 package io.hotshard.storage.disk;
 
+import io.hotshard.storage.files.DamagedFileException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,7 +16,7 @@ public final class OptionalReads {
     private OptionalReads() {}
 
     /**
-     * Is {@link Disk#submit}, except after an {@link UnreadableFileException}. onReadError then runs on the shard thread
+     * Is {@link Disk#submit}, except after a read error or damage. onReadError then runs on the shard thread
      * instead of onCompleted, and returns whether the replica continues.
      */
     public static <T> void submitRead(
@@ -35,13 +37,19 @@ public final class OptionalReads {
                 T result = read.run(files);
                 return () -> onCompleted.accept(result);
             } catch (IOException error) {
-                if (!(error instanceof UnreadableFileException) && !isToleratedDamage.test(error)) {
+                if (!isReadFailure(error) && !isToleratedDamage.test(error)) {
                     throw error;
                 }
                 return () -> handleReadError(disk, queue, error, onReadError);
             }
         };
         disk.submit(queue, task, Runnable::run);
+    }
+
+    private static boolean isReadFailure(IOException error) {
+        return error instanceof UnreadableFileException
+                || error instanceof DamagedFileException
+                || error instanceof EOFException;
     }
 
     private static void handleReadError(Disk disk, Disk.Queue queue, IOException error, BooleanSupplier onReadError) {

@@ -4,14 +4,7 @@ import java.io.IOException;
 
 /** A file is missing, or does not hold the bytes that were written to it. */
 public final class DamagedFileException extends IOException {
-    private final String fileName;
-
     public DamagedFileException(String fileName, String reason) {
         super("file=" + fileName + " is damaged: " + reason);
-        this.fileName = fileName;
-    }
-
-    public String getFileName() {
-        return fileName;
     }
 }

@@ -20,6 +20,10 @@ public final class VerifyingReader {
         this.expectedDigest = expectedDigest;
     }
 
+    public String getFileName() {
+        return name;
+    }
+
     public long getRemainingBytes() {
         return expectedDigest.sizeBytes() - position;
     }

@@ -62,11 +62,8 @@ public interface Log {
         readEntries(fromIndex, maxBytes, onRead, () -> false);
     }
 
-    /** After a read error, onReadError runs instead of onRead, and returns whether the replica continues. */
+    /** After a read error or a damaged record, onReadError runs instead of onRead, and returns whether the replica continues. */
     void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError);
-
-    /** Also treats a damaged record as a read error, since another replica can send these entries instead. */
-    void readEntriesForPeer(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError);
 
     /**
      * Copies the entries from fromIndex on to a file named abandoned-log-*, as far as they fit its bound, and returns whether

@@ -3,7 +3,6 @@ package io.hotshard.storage.log;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.OptionalReads;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +54,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private long releasedIndex;
 
     /** The cache holds exactly the entries after this index. */
+    private long readErrorCount;
+
     private long evictedIndex;
 
     private long maxCompactionIndex = Long.MAX_VALUE;
@@ -276,16 +276,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
         readEntries(fromIndex, maxBytes, _ -> true, onRead, onReadError);
     }
 
-    @Override
-    public void readEntriesForPeer(
-            long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError) {
-        submitRead(
-                fromIndex,
-                maxBytes,
-                _ -> true,
-                onRead,
-                onReadError,
-                error -> error instanceof SegmentRead.DamagedRecordException || error instanceof EOFException);
+    /** Returns how many reads of entries have failed. A checkpoint should then replace the log's files. */
+    public long getReadErrorCount() {
+        return readErrorCount;
     }
 
     /** Reads no entries unless admitsBytes, which runs on a disk thread, accepts their size. */
@@ -295,16 +288,6 @@ public final class SegmentedLog implements Log, AutoCloseable {
             IntPredicate admitsBytes,
             Consumer<List<LogEntry>> onRead,
             BooleanSupplier onReadError) {
-        submitRead(fromIndex, maxBytes, admitsBytes, onRead, onReadError, _ -> false);
-    }
-
-    private void submitRead(
-            long fromIndex,
-            int maxBytes,
-            IntPredicate admitsBytes,
-            Consumer<List<LogEntry>> onRead,
-            BooleanSupplier onReadError,
-            Predicate<IOException> isToleratedDamage) {
         Segment segment = index.findSegment(fromIndex);
         Disk.Task<List<LogEntry>> read;
         if (fromIndex > evictedIndex) {
@@ -331,8 +314,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
                     }
                 },
                 entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()),
-                onReadError,
-                isToleratedDamage);
+                () -> {
+                    readErrorCount++;
+                    return onReadError.getAsBoolean();
+                },
+                SegmentRead.DamagedRecordException.class::isInstance);
     }
 
     @Override

@@ -23,9 +23,19 @@ record ResultBlock(ByteReader records, long baseRequestIdHigh) {
         }
     }
 
-    /** Reads the blocks from firstIndex up to endIndex of a written file. */
+    /** Reads the blocks from firstIndex up to endIndex of a written file. {@link ResultFileVerifier} examines a failure. */
     static List<ResultBlock> readBlocks(FileSystem files, ResultFile resultFile, int firstIndex, int endIndex)
             throws IOException {
+        try {
+            return readVerifiedBlocks(files, resultFile, firstIndex, endIndex);
+        } catch (IOException error) {
+            resultFile.setFailedRead(true);
+            throw error;
+        }
+    }
+
+    private static List<ResultBlock> readVerifiedBlocks(
+            FileSystem files, ResultFile resultFile, int firstIndex, int endIndex) throws IOException {
         String name = resultFile.getFile().getName();
         ResultFileDescriptor descriptor = resultFile.getDescriptor();
         long offsetsPosition = descriptor.digest().sizeBytes() - (descriptor.blockCount() + 1L) * Integer.BYTES;

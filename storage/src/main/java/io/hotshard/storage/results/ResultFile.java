@@ -4,7 +4,7 @@ import io.hotshard.storage.files.SharedFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A result file, which may still be waiting to be written. Shard thread only. */
+/** A result file, which may still be waiting to be written. Shard thread only, except for {@link #setFailedRead}. */
 public final class ResultFile {
     private final SharedFile file;
     private @Nullable ResultFileDescriptor descriptor;
@@ -13,6 +13,8 @@ public final class ResultFile {
 
     /** Selectors that select none of this file's results. */
     private List<ResultSelector> appliedSelectors = List.of();
+
+    private volatile boolean hasFailedRead;
 
     /** descriptor is null if the file is not written yet. */
     public ResultFile(SharedFile file, @Nullable ResultFileDescriptor descriptor) {
@@ -34,6 +36,15 @@ public final class ResultFile {
             throw new IllegalStateException("file=" + file.getName() + " is not written yet");
         }
         return descriptor;
+    }
+
+    /** Returns whether a read has failed since {@link ResultFileVerifier} last found this file intact. */
+    boolean hasFailedRead() {
+        return hasFailedRead;
+    }
+
+    public void setFailedRead(boolean hasFailedRead) {
+        this.hasFailedRead = hasFailedRead;
     }
 
     boolean isInFilter(@Nullable KeyFilter currentFilter) {

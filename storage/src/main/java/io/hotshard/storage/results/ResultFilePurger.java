@@ -1,8 +1,6 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.storage.disk.FileSystem;
-import io.hotshard.storage.disk.UnreadableFileException;
-import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
@@ -118,14 +116,9 @@ final class ResultFilePurger {
     private static Optional<ResultFileDescriptor> copyFile(
             FileSystem files, ResultFile source, String targetName, ResultFilter filter, boolean isOverdue)
             throws IOException {
-        try {
-            return isOverdue || hasOmittedResult(files, source, filter)
-                    ? Optional.of(new ResultFileMerge(targetName, List.of(source), filter).run(files))
-                    : Optional.empty();
-        } catch (DamagedFileException damage) {
-            // A reopening would discard the whole checkpoint, for a file that no call may ever read.
-            throw new UnreadableFileException(source.getFile().getName(), damage);
-        }
+        return isOverdue || hasOmittedResult(files, source, filter)
+                ? Optional.of(new ResultFileMerge(targetName, List.of(source), filter).run(files))
+                : Optional.empty();
     }
 
     private static boolean hasOmittedResult(FileSystem files, ResultFile source, ResultFilter filter)

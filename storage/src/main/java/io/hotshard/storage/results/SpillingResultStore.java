@@ -303,6 +303,11 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         ignoredIndex = logIndex;
     }
 
+    /** Returns the files whose results are no longer in memory. The caller owns no reference. */
+    public List<ResultFile> getEvictedFiles() {
+        return evictedResults.getFiles();
+    }
+
     /** Returns about how many bytes of result files a snapshot would have to wait for. */
     public long getUnwrittenBytes() {
         long byteCount = 0;
