@@ -130,6 +130,32 @@ final class LogWithoutCheckpointTest {
         compactLog();
         cluster.isolateNode(laggingNode);
         cluster.commitBatches(batchCount);
+
+        assertRecoveryKeepsLogOfReturningNode();
+    }
+
+    /** The divergent log is shorter or longer than the one with the commits. */
+    @ParameterizedTest(name = "unreplicatedCount={0}")
+    @ValueSource(ints = {1, 50})
+    void replacesUnreplicatedEntriesOfDeposedLeader(int unreplicatedCount) {
+        compactLog();
+        TestNode leader = cluster.waitForLeader();
+        leader.runInput(() -> leader.replica.transferLeadership(laggingNode.nodeId));
+        cluster.runForMs(500);
+        assertEquals(laggingNode, cluster.waitForLeader());
+        cluster.isolateNode(laggingNode);
+        for (int count = 0; count < unreplicatedCount; count++) {
+            laggingNode.appendBatch(10);
+        }
+        cluster.runForMs(1_000);
+        cluster.commitBatches(10);
+        assertFalse(RaftLog.containsPosition(returningNode.log, RaftLog.getLastPosition(laggingNode.log)));
+
+        assertRecoveryKeepsLogOfReturningNode();
+    }
+
+    private void assertRecoveryKeepsLogOfReturningNode() {
+        cluster.runForMs(200);
         LogPosition lastPosition = RaftLog.getLastPosition(returningNode.log);
         restartWithEmptiedNodeAndDamagedCheckpoint();
 
