@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ChangedRows;
 import io.hotshard.storage.checkpoint.ShardStore;
@@ -128,11 +129,14 @@ final class CheckpointScheduler {
         }
     }
 
-    /** Only a follower can ask to be rebuilt. */
+    /** A leader hands over if it needs a rebuild, for which only a follower can ask, or if a full disk has stopped its replay. */
     private void checkResultFiles() {
         store.verifyFailedResultFile();
         if (store.hasDamagedResultFile()) {
             replica.handleReadError();
+        }
+        if (store.getResults().retryDeferredWrites() && store.getResults().isBacklogged()) {
+            replica.transferLeadership(Frames.NO_NODE);
         }
     }
 

@@ -100,5 +100,8 @@ public interface ResultStore {
     /** Returns whether half as much waits, so that work which can be postponed leaves the rest to calls. */
     boolean isHalfBacklogged();
 
+    /** Repeats the file writes that have found the file system full. Returns whether there were any. */
+    boolean retryDeferredWrites();
+
     long getMemoryBytes();
 }

@@ -294,6 +294,13 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
+    public boolean retryDeferredWrites() {
+        boolean hasDeferredSpills = spillQueue.hasDeferredSpills();
+        spillQueue.retryDeferredSpill();
+        return hasDeferredSpills;
+    }
+
+    @Override
     public long getMemoryBytes() {
         return allocator.getAllocatedBytes() + oldIdIndexer.getMemoryBytes();
     }
@@ -338,6 +345,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 files.add(scheduleSpill(generation, ResultFilter.NONE));
             }
         }
+        spillQueue.requireScheduledSpills();
         return files;
     }
 
