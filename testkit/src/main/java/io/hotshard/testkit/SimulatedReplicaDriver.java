@@ -210,7 +210,9 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
         events.trace("{} stops: {}", host, cause.toString());
         switch (cause) {
             case MemoryFileSystem.CrashException _ -> node.completeArmedCrash();
-            case ReplicaFilesRemovedException _, ReplicaDamagedException _ ->
+            case ReplicaFilesRemovedException _ -> getCopyChecker().checkDestruction(host, "drops its memory");
+            case ReplicaDamagedException _
+            when host.wasEverCorrupted() || host.getFiles().hasReadFailures() ->
                 getCopyChecker().checkDestruction(host, "drops its memory");
             case MemoryFileSystem.DeviceException _, UnreadableFileException _, ErrorInjector.InjectedError _ -> {}
             case IOException _ when host.wasEverCorrupted() -> {}

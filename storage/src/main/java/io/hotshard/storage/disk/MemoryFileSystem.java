@@ -101,6 +101,10 @@ public final class MemoryFileSystem implements FileSystem {
         unreadableFiles.add(getFile(name));
     }
 
+    public boolean hasReadFailures() {
+        return !unreadableFiles.isEmpty();
+    }
+
     public void cancelReadFailures() {
         unreadableFiles.clear();
     }
