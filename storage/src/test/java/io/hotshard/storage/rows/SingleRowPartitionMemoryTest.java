@@ -23,9 +23,22 @@ final class SingleRowPartitionMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a leaf takes whole cache lines", withExceptions = AssertionFailedError.class)
     void staysWithinDocumentedBoundWithKeyedRows() {
         assertMemoryWithinBound(1, 142);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {42, 72, 100, 300})
+    void staysWithinDocumentedBoundWithKeyedRowsOfOtherSizes(int valueBytes) {
+        assertMemoryWithinBound(1, valueBytes);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a leaf of short rows takes a whole cache line",
+            withExceptions = AssertionFailedError.class)
+    void staysWithinDocumentedBoundWithShortKeyedRows() {
+        assertMemoryWithinBound(1, 24);
     }
 
     private static void assertMemoryWithinBound(long firstKey, int valueBytes) {
