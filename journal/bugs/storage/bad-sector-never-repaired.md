@@ -10,8 +10,8 @@
 
 - `ResultFileVerifier` rereads such a result file every second. After a wrong checksum or ten errors, the replica hands over and asks for a rebuild permit.
 - The leader permits one open follower at a time, since a fault of shared storage affects all of them.
-- Five failed reads of the log make a checkpoint due. A result file makes none due, because the log can still rebuild it.
+- `LogReadVerifier` repeats a failed read of the log, and five errors make a checkpoint due. A result file makes none due, because the log can still rebuild it.
 
 **Cost.** A replica with an unreadable file stays closed for 45 s before it is emptied. Without a permit, the file stays, and `status` does not report it.
 
-**Tests.** `LeaderReadFaultTest`, `ChangeFeedScenarioTest.replacesLogFilesThatTheFeedCannotRead`, and `reproductions/found/disks/bad-sector-in-result-file-is-never-repaired`.
+**Tests.** `LeaderReadFaultTest`, `LogReadVerifierTest`, `ChangeFeedScenarioTest.replacesLogFilesThatTheFeedCannotRead`, and `reproductions/found/disks/bad-sector-in-result-file-is-never-repaired`.

@@ -33,9 +33,6 @@ final class CheckpointScheduler {
     /** An early checkpoint writes at most this many times the log bytes that it frees. */
     private static final int MAX_WRITE_AMPLIFICATION = 8;
 
-    /** The feed and backups repeat a failed read every second, so a brief fault causes no checkpoint. */
-    private static final int LOG_READ_ERRORS_PER_CHECKPOINT = 5;
-
     private final Replica replica;
     private final SegmentedLog log;
     private final ReadRetrier retrier;
@@ -101,6 +98,7 @@ final class CheckpointScheduler {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
             checkResultFiles();
+            log.getReadVerifier().repeatFailedRead();
             if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
                 ageLimit.poll(nowNs, disk.estimateTimeMs(), (long) (disk.getMaxLogAgeMs() / intervalFactor));
                 replaceUnreadableFiles();
@@ -122,7 +120,7 @@ final class CheckpointScheduler {
     /** The rows in memory are intact, so a checkpoint repairs both the log and the rows file without a restart. */
     private void replaceUnreadableFiles() {
         long readErrorCount =
-                replica.getPeerReadErrorCount() + log.getReadErrorCount() / LOG_READ_ERRORS_PER_CHECKPOINT;
+                replica.getPeerReadErrorCount() + log.getReadVerifier().getDamageCount();
         if (handledReadErrorCount < readErrorCount) {
             handledReadErrorCount = readErrorCount;
             ageLimit.requireCheckpoint(store.getCheckpointPosition().index() + 1);

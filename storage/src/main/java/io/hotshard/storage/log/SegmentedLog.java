@@ -34,6 +34,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
         void run(FileSystem files) throws IOException;
     }
 
+    private final LogReadVerifier readVerifier = new LogReadVerifier(this);
     private final Disk disk;
     private final int segmentBytes;
     private final SegmentWriter writer;
@@ -54,8 +55,6 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private long releasedIndex;
 
     /** The cache holds exactly the entries after this index. */
-    private long readErrorCount;
-
     private long evictedIndex;
 
     private long maxCompactionIndex = Long.MAX_VALUE;
@@ -276,9 +275,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
         readEntries(fromIndex, maxBytes, _ -> true, onRead, onReadError);
     }
 
-    /** Returns how many reads of entries have failed. A checkpoint should then replace the log's files. */
-    public long getReadErrorCount() {
-        return readErrorCount;
+    public LogReadVerifier getReadVerifier() {
+        return readVerifier;
     }
 
     /** Reads no entries unless admitsBytes, which runs on a disk thread, accepts their size. */
@@ -315,7 +313,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
                 },
                 entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()),
                 () -> {
-                    readErrorCount++;
+                    readVerifier.recordFailure(fromIndex, maxBytes);
                     return onReadError.getAsBoolean();
                 },
                 SegmentRead.DamagedRecordException.class::isInstance);
