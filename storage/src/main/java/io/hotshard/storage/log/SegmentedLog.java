@@ -3,7 +3,6 @@ package io.hotshard.storage.log;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.OptionalReads;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +34,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
         void run(FileSystem files) throws IOException;
     }
 
+    private final LogReadVerifier readVerifier = new LogReadVerifier(this);
     private final Disk disk;
     private final int segmentBytes;
     private final SegmentWriter writer;
@@ -276,16 +275,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
         readEntries(fromIndex, maxBytes, _ -> true, onRead, onReadError);
     }
 
-    @Override
-    public void readEntriesForPeer(
-            long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError) {
-        submitRead(
-                fromIndex,
-                maxBytes,
-                _ -> true,
-                onRead,
-                onReadError,
-                error -> error instanceof SegmentRead.DamagedRecordException || error instanceof EOFException);
+    public LogReadVerifier getReadVerifier() {
+        return readVerifier;
     }
 
     /** Reads no entries unless admitsBytes, which runs on a disk thread, accepts their size. */
@@ -295,16 +286,6 @@ public final class SegmentedLog implements Log, AutoCloseable {
             IntPredicate admitsBytes,
             Consumer<List<LogEntry>> onRead,
             BooleanSupplier onReadError) {
-        submitRead(fromIndex, maxBytes, admitsBytes, onRead, onReadError, _ -> false);
-    }
-
-    private void submitRead(
-            long fromIndex,
-            int maxBytes,
-            IntPredicate admitsBytes,
-            Consumer<List<LogEntry>> onRead,
-            BooleanSupplier onReadError,
-            Predicate<IOException> isToleratedDamage) {
         Segment segment = index.findSegment(fromIndex);
         Disk.Task<List<LogEntry>> read;
         if (fromIndex > evictedIndex) {
@@ -331,8 +312,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
                     }
                 },
                 entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()),
-                onReadError,
-                isToleratedDamage);
+                () -> {
+                    readVerifier.recordFailure(fromIndex, maxBytes);
+                    return onReadError.getAsBoolean();
+                },
+                SegmentRead.DamagedRecordException.class::isInstance);
     }
 
     @Override
