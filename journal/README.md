@@ -192,6 +192,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Backup
 
 - [An archive accepted another cluster if both files lacked `clusterId`](bugs/backup/archive-accepts-another-cluster.md)
+- [An archive accepted a cluster that was created again with the same ID](bugs/backup/archive-accepts-recreated-cluster.md)
 - [No alert fired for a shard that the worker had never read](bugs/backup/archive-alert-misses-unread-shard.md)
 - [A restarted worker dated a pause back to the archive's start](bugs/backup/archive-backdates-pause.md)
 - [The archive fell behind with one slow follower](bugs/backup/archive-follows-slow-replica.md)
@@ -213,6 +214,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
 - [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
 - [Continuing a restore that release 0.4.0 began skipped rows and results](bugs/backup/continued-restore-skips-data.md)
+- [A cut lacked a pause that began and ended while the worker was down](bugs/backup/cut-omits-pause-during-downtime.md)
 - [One damaged S3 object failed every restore](bugs/backup/damaged-s3-object-blocks-restores.md)
 - [A deposed leader ended the change feed with `HISTORY_LOST`](bugs/backup/deposed-leader-reports-lost-history.md)
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
@@ -234,6 +236,8 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
 - [A worker that could not reach one shard kept its standby waiting](bugs/backup/stalled-archive-worker-blocks-standby.md)
 - [A worker and its standby kept discarding each other's first bases](bugs/backup/standby-discards-first-bases.md)
+- [One stopped slice made the other workers empty the archive](bugs/backup/stopped-slice-empties-archive.md)
+- [Suspicions about backups and the archive](bugs/backup/suspicions-about-cuts.md)
 - [A throttled store made the latest cut omit archived writes](bugs/backup/throttled-store-shortens-cut.md)
 - [A cluster that a1e7bf5d had restored never served after the upgrade](bugs/backup/upgrade-of-restored-cluster.md)
 - [Results of cluster version 3 were restored into release 0.4.0](bugs/backup/version-3-results-restore-into-version-2.md)
@@ -340,10 +344,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)
 - [A jar's services were not found, and a method named generate could not return null](bugs/deploy/jar-class-loading.md)
 - [Deployed jars were never deleted](bugs/deploy/jars-never-deleted.md)
+- [Leads about the limits and the warm-up](bugs/deploy/leads-about-limits.md)
+- [One instruction or JDK call could exhaust the heap](bugs/deploy/one-allocation-exhausts-heap.md)
+- [Code on other threads, and waits, escaped the limits](bugs/deploy/other-threads-escape-limits.md)
 - [A request executed twice through a node that had missed a deploy](bugs/deploy/outdated-front-end-executes-twice.md)
 - [A node that could not load a deployed jar ran the replaced one, and counted as healthy](bugs/deploy/outdated-node-runs-replaced-version.md)
 - [A shard that had missed a deploy stored `INVALID_ARGUMENT` for a valid call](bugs/deploy/outdated-shard-stores-invalid-argument.md)
 - [A shard that had missed a deploy stored a nested constructor's refusal of a valid call](bugs/deploy/outdated-shard-stores-nested-refusal.md)
+- [A parallel stream committed corrupt rows](bugs/deploy/parallel-stream-corrupts-rows.md)
 - [Before cluster version 3, `function pause` failed although the missing node had returned](bugs/deploy/pause-ignores-returned-node.md)
 - [A pause could reuse a lost revision: not reproduced](bugs/deploy/pause-reuses-lost-revision.md)
 - [A call's limits can leave a reflectively loaded class unusable](bugs/deploy/reflective-class-initialization.md)
@@ -383,10 +391,12 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A handoff ended the fence of other partitions, whose changes then arrived twice](bugs/feed/handoff-ends-fence-of-other-partitions.md)
 - [With JsonConverter, a deletion was no tombstone](bugs/feed/kafka-deletion-is-no-tombstone.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
+- [A rollback of the Kafka plugin on one worker lost tombstones](bugs/feed/kafka-partial-rollback-loses-tombstones.md)
 - [A rollback and another upgrade of the Kafka plugin lost tombstones](bugs/feed/kafka-plugin-rollback-loses-tombstones.md)
 - [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)
 - [Kafka slices waited silently for slice 0 after an upgrade](bugs/feed/kafka-slices-wait-after-upgrade.md)
 - [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
+- [An upgrade of the Kafka plugin turned large rows into Base64](bugs/feed/kafka-upgrade-turns-json-into-base64.md)
 - [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
 - [A lent row of another table stopped the feed](bugs/feed/loan-of-other-table-stops-the-feed.md)
 - [A default nginx withheld the end of a page](bugs/feed/nginx-buffers-the-feed.md)
@@ -401,6 +411,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A paused consumer could report lost history without proof](bugs/feed/paused-consumer-reports-lost-history.md)
 - [The feed read suspended and partly restored shards](bugs/feed/reads-shards-that-serve-nothing.md)
 - [Suspicions about the feed that were refuted or already fixed](bugs/feed/refuted-leads.md)
+- [A stream omitted the shards behind a firewall that rejects connections](bugs/feed/rejecting-firewall-hides-shards.md)
 - [A table that a rollback had removed stopped its cursors](bugs/feed/removed-table-stops-a-cursor.md)
 - [Repeated outages kept a large commit from arriving](bugs/feed/repeated-outages-starve-a-large-commit.md)
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
@@ -457,12 +468,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Memory
 
 - [Closing many watches of one read blocked the Java client](bugs/memory/closing-watches-blocks-client.md)
+- [The default limits exceeded a machine of 5 to 8 GiB](bugs/memory/default-limits-exceed-machine.md)
 - [Scattered deletions of small rows freed no row memory](bugs/memory/deletions-free-no-row-memory.md)
 - [Encoders checked their limits only afterwards](bugs/memory/encoding-ignores-limits.md)
 - [One `exportPartitions` ended two of three nodes](bugs/memory/export-exhausts-heap.md)
-- [Gaps between rows of over 8 KiB are not compacted](bugs/memory/gaps-between-large-rows.md)
+- [Gaps between rows of over 8 KiB were not compacted](bugs/memory/gaps-between-large-rows.md)
 - [Growing rows stopped all writes at 80% of `rowMemoryBytes`](bugs/memory/growing-rows-stop-writes.md)
 - [Isolating a partition that does not fit twice makes every shard refuse inserts](bugs/memory/isolate-exhausts-row-memory.md)
+- [Large batches created gaps faster than compaction freed them](bugs/memory/large-batches-exceed-compaction-rate.md)
 - [Queues and caches were bounded for each replica, and not for the node](bugs/memory/limits-for-each-replica.md)
 - [Thousands of clients that read seat maps exhausted a relay's heap](bugs/memory/reply-buffers-exhaust-heap.md)
 - [Any token could send the large bodies of a restore](bugs/memory/restore-bodies-need-no-scope.md)
@@ -473,6 +486,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One large deletion ended every leader](bugs/memory/undo-log-exhausts-heap.md)
 - [Unread pages of the change feed ignored the limit of unsent replies](bugs/memory/unread-feed-pages.md)
 - [Unread replies of many connections exceed a node's memory](bugs/memory/unread-replies-exceed-node-memory.md)
+- [Waiting batches made a node refuse calls to healthy shards](bugs/memory/waiting-batches-refuse-other-calls.md)
 - [A waiting call kept its decoded arguments and its version](bugs/memory/waiting-call-keeps-arguments.md)
 - [Watches exhausted the heap](bugs/memory/watches-exhaust-heap.md)
 
@@ -531,9 +545,12 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An idle cluster with hung disks was `HEALTHY`](bugs/operations/idle-cluster-with-hung-disks.md)
 - [`status` called a restart safe while an idle connection was cut](bugs/operations/idle-cut-called-safe.md)
 - [After a rollback, `import` refused its own export, and could not repair a row](bugs/operations/import-after-rollback.md)
+- [`import --on-conflict replace` kept a row that differed from the file](bugs/operations/import-keeps-changed-row.md)
 - [`import` stored other values for three kinds of cells, and refused three common ones](bugs/operations/import-misreads-cells.md)
 - [`import` stored 110 of 1,000 rows, and other values than its file had](bugs/operations/import-misreads-tab-separated-files.md)
+- [An import of changed rows exceeded the allocation limit](bugs/operations/import-of-changed-rows-exceeds-limit.md)
 - [`import` refused a line that `export` wrote, and failed on large stored rows](bugs/operations/import-refuses-large-rows.md)
+- [`import` refused a quoted `"sep=;"` line](bugs/operations/import-refuses-quoted-delimiter-line.md)
 - [Two applications trusted rows that an operator had changed](bugs/operations/imported-wallet-and-deleted-address.md)
 - [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
 - [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
@@ -577,6 +594,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`recover` reported an intact range as lost](bugs/recovery/intact-range-reported-as-lost.md)
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
+- [`recover` lost intact commits if the other survivor was a deposed leader](bugs/recovery/recover-loses-commits-behind-divergent-log.md)
 - [`recover` lost intact commits behind a damaged checkpoint](bugs/recovery/recover-loses-log-behind-damaged-checkpoint.md)
 - [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)
 - [`recover` named no half-applied transaction after a change of leader](bugs/recovery/recover-omits-half-applied-shards.md)
@@ -609,12 +627,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Calls within all limits built entries that nothing could read](bugs/replication/oversized-entries.md)
 - [A paused follower exhausted its leaders' heap](bugs/replication/paused-follower-exhausts-heap.md)
 - [Candidates discarded their pre-votes before they had a quorum](bugs/replication/pre-votes-expire.md)
+- [`prepare-stop` relied on a replica that lagged by seconds](bugs/replication/prepare-stop-relies-on-lagging-replica.md)
 - [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
 - [Removed replicas stayed for good, and kept their nodes unready](bugs/replication/removed-replicas-never-deleted.md)
 - [A repair or a removal never ended](bugs/replication/repair-never-ends.md)
 - [A restarted replica won the election, and then replayed its log](bugs/replication/replaying-leader.md)
 - [A resumed deletion removed the files of a new replica](bugs/replication/resumed-deletion-removes-a-new-replica.md)
 - [A node that changed its role in one version had no replica](bugs/replication/role-change-in-one-version.md)
+- [A shorter election timeout could cause an election](bugs/replication/shorter-timeout-causes-election.md)
 - [Slow disks blocked the removal of a leader](bugs/replication/slow-disks-block-handover.md)
 - [A leader with a slow CPU kept leading](bugs/replication/slow-leader-keeps-leading.md)
 - [A replica with a slow disk or link was never promoted](bugs/replication/slow-replica-never-promoted.md)
@@ -623,6 +643,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Requests
 
+- [A constructor's change of its `byte[]` home was missed](bugs/requests/array-change-is-missed.md)
 - [A request with a `byte[]` home could not be cancelled during a pause](bugs/requests/array-request-cannot-be-cancelled.md)
 - [A request with a changed `byte[]` home executed twice after a deploy](bugs/requests/array-request-executes-twice.md)
 - [A request whose `byte[]` home had no record was reported as cancelled](bugs/requests/array-result-without-home-record.md)
@@ -636,9 +657,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
 - [A reused request ID with a negated `long` got the first result](bugs/requests/fingerprint-of-negated-word.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
+- [`HIGH` calls of an isolated partition wait behind parked calls](bugs/requests/high-priority-calls-wait-behind-parked-calls.md)
 - [`HIGH` calls of a large crowd waited for credit and for answers](bugs/requests/high-priority-latency.md)
 - [A shard recovered late from an overload of slow `HIGH` calls](bugs/requests/high-priority-overload.md)
 - [An `alsoAccesses` selector that threw failed the call](bugs/requests/hint-fails-call.md)
+- [An `Error` of an `alsoAccesses` selector failed the call](bugs/requests/hint-selector-error-fails-call.md)
 - [A change of a computed home failed valid requests for good](bugs/requests/home-change-fails-recorded-request.md)
 - [A deploy that declares a new home partition refuses valid HTTP calls](bugs/requests/home-change-refuses-calls.md)
 - [A Java retry of an HTTP call got a conflict](bugs/requests/java-retry-of-http-call-conflicts.md)
@@ -655,6 +678,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A refused batch reported the cancellation of a committed write as not applied](bugs/requests/refused-batch-with-cancellation.md)
 - [Suspicions about homes and IDs that needed no fix](bugs/requests/refuted-suspicions.md)
 - [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
+- [After a rollback, the withdrawn selectors still ran](bugs/requests/retained-jar-runs-other-selectors.md)
 - [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)
 - [A retry through another kind of client got REQUEST_ID_CONFLICT](bugs/requests/retry-conflicts-between-clients.md)
 - [The documented start of a scan failed if an integer key followed an object key](bugs/requests/scan-from-null-fails.md)
@@ -673,6 +697,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 ### Storage
 
 - [A failed background read stopped a shard with an empty follower](bugs/storage/background-read-stops-shard.md)
+- [A result file that returned EIO was never repaired](bugs/storage/bad-sector-never-repaired.md)
 - [A follower whose files were removed dropped its rows if a checkpoint was due](bugs/storage/checkpoint-after-removed-files.md)
 - [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
@@ -680,6 +705,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A full disk and a power loss left a shard without a leader](bugs/storage/discard-blocks-restart.md)
 - [A completely full file system prevented the discard of a checkpoint](bugs/storage/discard-marker-needs-space.md)
 - [A disk task before the detection of removed files dropped the rows in memory](bugs/storage/disk-task-before-detected-removal.md)
+- [Where an erasure bound conflicts with another promise](bugs/storage/erasure-bounds-conflict.md)
 - [A full disk refused `delete-partition`](bugs/storage/full-disk-refuses-delete-partition.md)
 - [A replica could not open on a completely full file system](bugs/storage/full-file-system-closes-replica.md)
 - [Accepted settings kept a node from starting](bugs/storage/large-segment.md)
@@ -691,6 +717,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A leader's failed read for an empty follower stopped the shard](bugs/storage/read-fault-stops-shard.md)
 - [A follower that refused a checkpoint never deleted its expired results](bugs/storage/refused-transfer-gets-no-expiry-floor.md)
 - [A rebuilt replica kept its old files without a report](bugs/storage/renamed-files-unreported.md)
+- [The replay of a log kept closing a replica on a full file system](bugs/storage/replay-on-full-file-system-closes-replica.md)
 - [Restarts and reused log files kept deleted values](bugs/storage/restart-and-reuse-keep-deleted-values.md)
 - [Restarts renewed the age of an idle shard's retained log](bugs/storage/restarts-renew-retained-log.md)
 - [Result files kept deleted values](bugs/storage/result-files-keep-deleted-values.md)
@@ -708,5 +735,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Checks that had been loosened, and fixes without a test](bugs/tests/loosened-checks.md)
 - [The simulator compared the placement during a move](bugs/tests/placement-check-during-move.md)
 - [The test kit passed what fails in production](bugs/tests/test-kit-answers.md)
+- [Tests that had been weakened before release 0.4.0](bugs/tests/tests-that-avoided-their-triggers.md)
 - [Three tests failed on a loaded machine](bugs/tests/three-tests-depend-on-timing.md)
+- [Failures without an explanation, and tests near their limits](bugs/tests/unexplained-failures.md)
 - [Unfinished audits, and a request without a result](bugs/tests/unfinished-audits.md)
