@@ -72,6 +72,7 @@ Other changes need no version, because 0.4.0 ignores them or never gets them:
 - An archive has the objects `damaged/*` and `cluster-id`, and a backup the attachment `paused-functions.txt`.
 - A shard's directory has the empty file `reached-time-MS`, and an archive the markers `spare-periods/*`.
 - The version of a setting can skip ahead.
+- A jar that is retained for `byte[]` homes is listed twice in `legacyVersions`, and a follower's status has `lagBounded`.
 - An unproven abandonment has `initialIncarnations=[0]`, and an archive's stream the trailing field `firstTerm`.
 - A legacy lookup can have the flag `LOOKUP`, and Kafka's offsets two further fields.
 
