@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls compute the key of a borrowed row from values that change while they wait for it. */
 final class ChangingRowKeyTest {
@@ -169,6 +170,18 @@ final class ChangingRowKeyTest {
         }
         assertEquals(REMOTE_CALL_COUNT, countRemoteEntriesBefore(entries.size() - LOAD_DURATION_MS / 10));
         cluster.waitUntilIdle(Scenario.TIMEOUT_MS);
+    }
+
+    @Test
+    @ExpectedToFail("the partition lock ends before two loans of over 125 ms each")
+    void commitsBesideLocalCallsIfLoansAreSlow() {
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 70, 10_000));
+
+        var _ = submitCall(APPEND, createRemoteOrder(0, KeySource.HOME_COUNTER_AS_PARTITION));
+        runSetup(() -> runLocalLoad(KeySource.HOME_COUNTER_AS_PARTITION)
+                .forEach(call -> call.get().requireResult()));
+
+        assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS - 100));
     }
 
     @ParameterizedTest

@@ -152,6 +152,21 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
     }
 
     @Test
+    @ExpectedToFail("all changes that a loan has withheld form one commit")
+    void deliversWithheldTransactionsInSeveralCommits() {
+        SimulatedConsumer consumer = startConsumer();
+        HeldFrames returns = withholdOversizedCommit();
+        readPages(consumer, false);
+
+        returns.releaseFrames();
+        readPages(consumer, false);
+        readPages(consumer, false);
+
+        List<String> commits = listCommits(consumer, counter);
+        assertTrue(commits.size() > 1, commits::toString);
+    }
+
+    @Test
     void pausesAWithheldSnapshotInsteadOfDiscardingIt() {
         int rowCount = 100;
         for (CounterId row : scenario.getCounterIds(OWNER, 2, rowCount)) {

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All replicas of one shard run with the default settings, and some of their links are slow or cut. */
 final class ImpairedLinkTest {
@@ -86,6 +87,23 @@ final class ImpairedLinkTest {
             long addedRowCount = followers.getFirst().findStatus().rowCount() - rowCount;
             assertTrue(addedRowCount >= 60, "the follower has addedRowCount=" + addedRowCount);
         }
+    }
+
+    @Test
+    @ExpectedToFail("a follower that receives its leader's frames causes no takeover")
+    void regainsRedundancyIfFollowerReceivesButCannotAnswerItsLeader() {
+        cluster.getNetwork()
+                .blockLink(
+                        listFollowers().getFirst().getNode().getEndpoint(),
+                        shard.findLeader().getNode().getEndpoint());
+
+        cluster.runFor(30_000);
+
+        assertEquals(
+                List.of(true, true),
+                shard.findLeader().findStatus().replica().followers().stream()
+                        .map(follower -> follower.reachable())
+                        .toList());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.hotshard.engine.batch;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +9,7 @@ import io.hotshard.api.schema.SchemaLineage;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class IdEpochTest {
     private static final long YEAR_MS = 365L * 24 * 3_600_000;
@@ -26,6 +28,15 @@ final class IdEpochTest {
 
         startTerm(NOW_MS);
         assertEquals(1, IdEpochs.getEpoch(ids.allocateId()));
+    }
+
+    @Test
+    @ExpectedToFail("a restore raises the epoch, which is in the high bits of an ID")
+    void keepsMultipleOfIdInRangeAfterRestore() {
+        startTerm(NOW_MS);
+        ids.skipLostIds(IdEpochs.createId(IdEpochs.RESTORE_INCREMENT - 1, 1));
+
+        assertDoesNotThrow(() -> Math.multiplyExact(ids.allocateId(), 100));
     }
 
     @Test
