@@ -6,7 +6,7 @@ All ran at once on one 32-core machine, whose load average reached 177.
 |---|---|
 | `.ci/run` | Passed, as on 1377a636 |
 | The history check, seven scenarios | All histories are valid, with 1.7 million calls. Six scenarios passed |
-| Its scenario `expiry` | **Failed on availability**: at the end of a wait of 60 s for health, shard 2 had two candidates and no leader, during a change of its replicas. The cluster was healthy 27 s later. It was neither traced nor repeated, so the machine's overload is not established as the cause |
+| Its scenario `expiry` | **Failed on availability**: at the end of a wait of 60 s for health, shard 2 had two candidates and no leader, during a change of its replicas. The cluster was healthy 27 s later. Its probable cause was [found and fixed later](../bugs/replication/pre-votes-expire.md). At the time it was neither traced nor repeated, so the machine's overload is not established as the cause |
 | The regression scripts, power losses and upgrades | 138 passed, and none failed but the two that [fail on every release](power-loss-upgrades-and-regression-scripts.md) |
 | New simulator seeds | 4000, without a failure |
 

@@ -268,7 +268,7 @@ final class RecoverCommand extends ClusterCommand {
     /** After a full restart, a shard whose replicas all run with their data, and can store more, resumes by itself. */
     private static boolean lacksQuorum(ShardSummary shard, ClusterSurvey survey) {
         return shard.leaderNodeId() == null
-                && !shard.hasMajority(ReplicaSummary::verified)
+                && !shard.hasVerifiedQuorum()
                 && shard.replicas().stream()
                         .anyMatch(replica -> !replica.hasOpenState()
                                 || replica.state() == ReplicaState.REJOINING
@@ -359,7 +359,7 @@ final class RecoverCommand extends ClusterCommand {
     /** The event that stops a data shard often stops the directory too, whose content the nodes' caches restore. */
     private static boolean needsAndAllowsRecovery(ShardSummary shard) {
         return shard.leaderNodeId() == null
-                && !shard.hasMajority(ReplicaSummary::verified)
+                && !shard.hasVerifiedQuorum()
                 && shard.hasMajority(ReplicaSummary::hasOpenState);
     }
 

@@ -92,6 +92,12 @@ final class CrowdTest {
     }
 
     @Test
+    void answersHighPriorityCallsPromptlyWithAutomaticIsolation() {
+        runSteps(Crowd.FEW_CLIENTS, Placement.AUTOMATIC)
+                .forEach((step, report) -> assertPromptRefunds(step.name(), report));
+    }
+
+    @Test
     @ExpectedToFail(
             value = "calls that have waited for borrowed rows resume regardless of their priority",
             withExceptions = AssertionFailedError.class)

@@ -162,6 +162,12 @@ public record ClusterStatus(
                             && voterSets.stream().anyMatch(voters -> voters.contains(replica.nodeId()))));
             return ReplicaSurvey.isMajority(hasArbiter ? List.of(dataNodeIds) : voterSets, selectNodeIds(condition));
         }
+
+        /** An election needs a majority of both the voters and the data replicas. A demoted replica counts only among the latter. */
+        public boolean hasVerifiedQuorum() {
+            return hasMajority(ReplicaSummary::verified)
+                    && ReplicaSurvey.isMajority(voterSets, selectNodeIds(ReplicaSummary::verified));
+        }
     }
 
     /**
