@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,41 @@ final class ArchiveDisasterTest {
             runWorkers(60, worker);
 
             assertFalse(archive.store.objectsByName().containsKey(name));
+        }
+    }
+
+    @ParameterizedTest(name = "faultyPrefix={0}")
+    @ValueSource(strings = {"slice-0/bases/", "slice-1/log", "applications/"})
+    void keepsTheLastTimeOfAStoppedSliceAfterATransientReadFault(String faultyPrefix) throws IOException {
+        archive = new SimulatedArchive(scenario.cluster, 2, new SplittableRandom(1));
+        AtomicBoolean isFaulty = new AtomicBoolean();
+        ObjectStore unreadable = wrapMethod(ObjectStore.class, archive.store, "readObject", (arguments, call) -> {
+            if (isFaulty.get() && arguments[0] instanceof String name && name.startsWith(faultyPrefix)) {
+                throw new UnreadableObjectException(name, "is unreadable");
+            }
+            return call.call();
+        });
+        ObjectStore store = wrapMethod(
+                ObjectStore.class,
+                unreadable,
+                "listNames",
+                (arguments, call) -> isFaulty.get() && faultyPrefix.equals(arguments[0]) ? List.of() : call.call());
+        try (ArchiveWorker worker = archive.startWorker(
+                store, environment, createOptions(new Slice(0, 2)), ArchiveDisasterTest::createApplication)) {
+            try (ArchiveWorker other = startWorker(environment, new Slice(1, 2))) {
+                runWorkersUntilCountersAreArchived(worker, other);
+            }
+            runWorkers(30, worker);
+
+            isFaulty.set(true);
+            for (int count = 0; count < 20; count++) {
+                worker.verifyObjects();
+                runWorkers(1, worker);
+            }
+            isFaulty.set(false);
+            runWorkers(20, worker);
+
+            assertRestoresCounters();
         }
     }
 

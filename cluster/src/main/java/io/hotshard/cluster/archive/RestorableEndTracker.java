@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,24 +53,32 @@ final class RestorableEndTracker {
         return Math.min(sliceEndMs - retentionMs, knownEndMs) + retentionMs;
     }
 
-    /** Returns Long.MAX_VALUE if no time is restorable. */
+    /** Returns Long.MAX_VALUE if the last objects of all slices prove that no time is restorable. */
     private long readEndMs() throws IOException {
         Map<Integer, Head> headsBySliceIndex = new ConcurrentSkipListMap<>();
+        AtomicBoolean omitsObjects = new AtomicBoolean();
         runner.runTasks(streams, stream -> {
             ObjectDamage headDamage = new ObjectDamage(stream);
             Head head = stream.findIntactHead(headDamage);
-            UnreadableObjectException failure = headDamage.findReadFailure();
-            if (head != null) {
-                headsBySliceIndex.put(stream.sliceIndex(), head);
-            } else if (failure != null) {
-                throw failure;
+            if (head == null) {
+                throw new IOException("sliceIndex=" + stream.sliceIndex() + " has no readable checkpoint");
             }
+            headsBySliceIndex.put(stream.sliceIndex(), head);
+            omitsObjects.compareAndSet(false, headDamage.findFirstSequence(0) != Long.MAX_VALUE);
         });
+        List<Head> heads = List.copyOf(headsBySliceIndex.values());
         List<Interval> intervals = new ArchiveView(
-                        List.copyOf(headsBySliceIndex.values()),
+                        heads,
                         streams.size(),
                         head -> head.stream().sliceIndex() == sliceIndex ? damage : new ObjectDamage(head.stream()))
                 .listIntervals();
+        if (intervals.isEmpty()) {
+            // The damage can be a transient read failure, so it only lowers the end, and never removes it.
+            intervals = new ArchiveView(heads, streams.size(), head -> new ObjectDamage(head.stream())).listIntervals();
+        }
+        if (intervals.isEmpty() && omitsObjects.get()) {
+            throw new IOException("the last objects of a slice are unreadable");
+        }
         return intervals.isEmpty() ? Long.MAX_VALUE : intervals.getLast().endMs();
     }
 }
