@@ -106,6 +106,27 @@ final class FeedAvailabilityTest {
     }
 
     @Test
+    void reportsTheLossOfARecoveryAfterARestoreOfEarlierCopies() {
+        incrementCounter();
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        shardNodeIds.forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        test.recoverUntilSettled();
+        for (int count = 0; count < 50; count++) {
+            incrementCounter();
+        }
+        SimulatedConsumer consumer = storeCursor();
+        nodes.forEach(node -> node.crashProcess(true));
+        nodes.forEach(node -> test.restoreNode(node.getNodeId(), copies.get(node.getNodeId())));
+        test.cluster.runFor(SETTLING_MS);
+
+        assertEquals(
+                ErrorCode.HISTORY_LOST,
+                assertThrows(HotshardException.class, () -> readUntilIdle(consumer))
+                        .getErrorCode());
+    }
+
+    @Test
     void readsNothingDuringARestore() {
         SimulatedConsumer consumer = storeCursor();
         test.cluster

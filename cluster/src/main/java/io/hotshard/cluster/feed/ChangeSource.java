@@ -40,6 +40,7 @@ public final class ChangeSource {
     private final LongSupplier nodeCallsPerSecond;
     private final IntSupplier clusterVersion;
     private final HeapLease readLease;
+    private final LostTermDetector lostTerms;
 
     ChangeSource(EngineContext context, LogReader log, Disk disk, LongSupplier nodeCallsPerSecond) {
         this.shardId = context.shardId();
@@ -48,6 +49,7 @@ public final class ChangeSource {
         this.store = context.store();
         this.replica = log.replica();
         this.readLease = context.heap().openReplicaLease(HeapPool.CLIENT_REPLIES);
+        this.lostTerms = new LostTermDetector(replica);
         this.log = log;
         this.disk = disk;
         this.nodeCallsPerSecond = nodeCallsPerSecond;
@@ -178,7 +180,7 @@ public final class ChangeSource {
                 last.isAfter(cursor.position()) && replica.getAppliedPosition().index() <= cursor.logIndex();
         boolean lacksCursor = hasReachedCursor && !StoredHistory.containsPosition(rows, cursor.position());
         if (!lacksCursor && !hasSkippedBatch) {
-            return null;
+            return findUnknownTermError(cursor, last);
         }
         // The uncommitted batches of a deposed leader conflict with a valid cursor too, unless they are of a later
         // term.
@@ -188,6 +190,17 @@ public final class ChangeSource {
         return isCertain
                 ? createLossError(cursor.range())
                 : createRefusal("has uncommitted batches that conflict with the cursor");
+    }
+
+    /** A restore of copies can leave the cursor's term, IDs and index all ahead of the shard's, as if each replica lagged. */
+    private @Nullable CallError findUnknownTermError(RangeCursor cursor, HistoryPosition last) {
+        HistoryPosition position = cursor.position();
+        if (position.term() <= replica.getTerm() && (position.term() != last.term() || position.isInSameTerm(last))) {
+            return null;
+        }
+        return replica.getLeaderNodeId() == nodeId && lostTerms.confirmLoss(position)
+                ? createLossError(cursor.range())
+                : createRefusal("lacks the cursor's term=" + position.term());
     }
 
     private @Nullable CallError findMissingArrivalError(RangeCursor cursor, RangeCursor.Handoff handoff) {
