@@ -7,6 +7,7 @@ import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.EndedAbandonment;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import io.hotshard.cluster.archive.StreamCatalog.SparePeriod;
+import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.replication.Terms;
 import java.util.ArrayList;
@@ -77,14 +78,27 @@ final class CatalogEditor {
 
     /**
      * Returns false if term, the first of shardId, is that of another cluster. Only shard 0 certainly precedes every copy of
-     * the cluster's disks, and only a recovery can give it another first term.
+     * the cluster's disks, and only a recovery, or a return to copies from before one, can give it another first term.
      */
     boolean recordFirstTerm(int shardId, HistoryPosition term) {
-        if (shardId != 0 || term.equals(HistoryPosition.NONE) || Terms.getRecoveryEpoch(term.term()) > 0) {
+        if (shardId != 0 || term.equals(HistoryPosition.NONE)) {
             return true;
         }
-        firstTerm = Objects.requireNonNullElse(firstTerm, term);
-        return firstTerm.isInSameTerm(term);
+        if (firstTerm == null || precedesRecovery(term, firstTerm)) {
+            firstTerm = term;
+        }
+        return followsRecovery(term) || firstTerm.isInSameTerm(term);
+    }
+
+    /** Returns whether term is from copies that precede recoveredTerm. A recreated cluster has later ID counters. */
+    private static boolean precedesRecovery(HistoryPosition term, HistoryPosition recoveredTerm) {
+        return !followsRecovery(term)
+                && followsRecovery(recoveredTerm)
+                && IdEpochs.getCounter(term.lastId()) < IdEpochs.getCounter(recoveredTerm.lastId());
+    }
+
+    private static boolean followsRecovery(HistoryPosition term) {
+        return Terms.getRecoveryEpoch(term.term()) > 0;
     }
 
     void recordLastBaseObjects(List<String> names) {

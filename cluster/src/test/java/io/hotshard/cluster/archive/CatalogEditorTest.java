@@ -1,11 +1,14 @@
 package io.hotshard.cluster.archive;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.files.FileDigest;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -52,6 +55,17 @@ final class CatalogEditorTest {
                 List.of(createBase(100), createBase(1_500), createBase(3_600_000)))) {
             assertEquals(bases, pruneBases(bases));
         }
+    }
+
+    @Test
+    void distinguishesARecreatedClusterFromCopiesThatPrecedeARecovery() {
+        CatalogEditor editor = new CatalogEditor(StreamCatalog.EMPTY);
+        assertTrue(editor.recordFirstTerm(0, new HistoryPosition(600_000_001, 1, 2_000)));
+
+        assertFalse(editor.recordFirstTerm(0, new HistoryPosition(1, 2, 3_000)));
+        assertTrue(editor.recordFirstTerm(0, new HistoryPosition(1, 3, 1_000)));
+        assertFalse(editor.recordFirstTerm(0, new HistoryPosition(1, 2, 500)));
+        assertTrue(editor.recordFirstTerm(0, new HistoryPosition(900_000_001, 4, 4_000)));
     }
 
     private List<Base> pruneBases(List<Base> bases) {
