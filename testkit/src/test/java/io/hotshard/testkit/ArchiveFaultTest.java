@@ -361,6 +361,23 @@ final class ArchiveFaultTest {
     }
 
     @Test
+    void keepsTheUnrecordedBaseOfAnotherWorkerUntilThatHasTimedOut() throws IOException {
+        restartWorker();
+        String name = "slice-0/bases/000000000001-abc/scan-0";
+        objects.put(name, new byte[1]);
+        long fullUntilMs = scenario.cluster.getEvents().getWallTimeMs() + 20_000;
+        isRefused = _ -> scenario.cluster.getEvents().getWallTimeMs() < fullUntilMs;
+
+        restartWorker();
+        assertTrue(objects.containsKey(name));
+
+        isRefused = other -> other.contains("/log/") && objects.containsKey(name);
+        assertThrows(IOException.class, this::restartWorker);
+        restartWorker();
+        assertFalse(objects.containsKey(name));
+    }
+
+    @Test
     void failsIfTheStoreRefusesEveryBaseAndKeepsNoUnfinishedOne() throws IOException {
         for (int key = 0; key < 20; key++) {
             scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, key)).awaitResult();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -164,6 +165,15 @@ record ArchiveStream(ArchiveObjects objects, int sliceIndex) {
             if (!isRetained(name, catalog)) {
                 deleteMarker(name);
             }
+        }
+    }
+
+    /** Deletes the bases that stored has, and retained lacks. */
+    void deletePrunedBases(StreamCatalog stored, StreamCatalog retained, TaskRunner runner) throws IOException {
+        Set<String> directories = new TreeSet<>(listBaseDirectories(stored.chains()));
+        directories.removeAll(listBaseDirectories(retained.chains()));
+        for (String directory : directories) {
+            deleteDirectory(directory, runner);
         }
     }
 

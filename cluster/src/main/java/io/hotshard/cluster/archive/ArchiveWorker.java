@@ -714,18 +714,19 @@ public final class ArchiveWorker implements AutoCloseable {
 
     /**
      * Deletes what has expired before any object records that, since a full store accepts none. Readers find by their
-     * listings that those times are gone.
+     * listings that those times are gone. Before this worker has written, an unrecorded base can be that of an active worker,
+     * until the write of that one has timed out too.
      */
-    private void reclaimSpace() throws IOException {
+    private void reclaimSpace(boolean hasTimedOut) throws IOException {
         StoredLog last = stored;
         if (stream.findLastSequence() == last.sequence()) {
             CatalogEditor pruned = new CatalogEditor(last.catalog());
             pruneCatalog(pruned, last.checkpointSequence());
             isPruningDue = true;
+            StreamCatalog retained = pruned.createCatalog(List.of(), List.of(), List.of());
             stream.deleteUnusedObjects(
-                    pruned.createCatalog(List.of(), List.of(), List.of()),
-                    last.minPendingSequence(),
-                    resources.logEnvironment());
+                    retained, hasWritten || hasTimedOut ? last.minPendingSequence() : 0, resources.logEnvironment());
+            stream.deletePrunedBases(last.catalog(), retained, resources.logEnvironment());
         }
     }
 

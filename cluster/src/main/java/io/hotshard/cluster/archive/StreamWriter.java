@@ -13,7 +13,8 @@ final class StreamWriter {
 
     @FunctionalInterface
     interface SpaceReclaimer {
-        void reclaimSpace() throws IOException;
+        /** hasTimedOut tells whether the write has failed for the whole timeout. */
+        void reclaimSpace(boolean hasTimedOut) throws IOException;
     }
 
     private enum Outcome {
@@ -53,14 +54,16 @@ final class StreamWriter {
 
     /** Stores report a lack of space in many ways, so any lasting failure counts as one. */
     <T> T retryWrite(String subject, ShardClient.Attempt<T> attempt) throws IOException {
-        AtomicLong nextReclaimNs = new AtomicLong(environment.getMonotonicNs() + RECLAIM_INTERVAL_NS);
+        long startNs = environment.getMonotonicNs();
+        AtomicLong nextReclaimNs = new AtomicLong(startNs + RECLAIM_INTERVAL_NS);
         return client.retryUntilTimeout(subject, () -> {
             try {
                 return attempt.run();
             } catch (IOException e) {
-                if (environment.getMonotonicNs() >= nextReclaimNs.get()) {
+                boolean hasTimedOut = environment.getMonotonicNs() - startNs >= client.getTimeoutNs();
+                if (hasTimedOut || environment.getMonotonicNs() >= nextReclaimNs.get()) {
                     nextReclaimNs.set(environment.getMonotonicNs() + RECLAIM_INTERVAL_NS);
-                    reclaimer.reclaimSpace();
+                    reclaimer.reclaimSpace(hasTimedOut);
                 }
                 throw e;
             }

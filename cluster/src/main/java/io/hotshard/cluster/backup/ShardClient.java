@@ -121,6 +121,10 @@ public final class ShardClient {
         }
     }
 
+    public long getTimeoutNs() {
+        return timeoutNs;
+    }
+
     /** Like {@link #askLeader}, but asks each replica only once. */
     public <R extends BackupMessage> R askReplicasInTurn(int shardId, LeaderRequest request, Class<R> replyType)
             throws IOException {
