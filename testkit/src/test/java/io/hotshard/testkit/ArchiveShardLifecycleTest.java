@@ -23,6 +23,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.Slice;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -196,28 +197,47 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
 
     @Test
     void archivesNoTimeWithoutASpareShardThatHasYetToReturnRows() throws IOException {
-        int shardId = isolateOnReservedNodes();
-        long ownerPartitionId = LongStream.iterate(0, id -> id + 1)
-                .filter(id -> test.getState()
-                                .getOwner(CounterApplication.PARTITION.hashPartition(id))
-                                .shardId()
-                        == 1)
-                .findFirst()
-                .orElseThrow();
-        ScriptedNetwork network = new ScriptedNetwork(test.cluster);
-        test.cluster.getNetwork().setFrameFilter(network);
-        network.holdMessages(LoanMessage.Return.class);
-        test.cluster
-                .getRequests()
-                .executeRequest(
-                        INCREMENT,
-                        new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(ownerPartitionId, 0)), ""));
-        endIsolation(shardId);
-        unreachableShardId = shardId;
+        stopSpareShardWithBorrowedRow();
 
         try (ArchiveWorker worker = startWorker()) {
             runWorkerRounds(worker, 10);
             assertEquals(List.of(), archive.readStatus().restorableIntervals());
+        }
+    }
+
+    @Test
+    void listsNoTimeWithoutASpareShardThatHasRowsOfAnotherSlice() throws IOException {
+        archive = new SimulatedArchive(test.cluster, 3, new SplittableRandom(1));
+        ScriptedNetwork.HeldFrames returns = stopSpareShardWithBorrowedRow();
+        requireState(unreachableShardId % 3 != 1, "the spare shard is in the owner's slice");
+
+        runAllSlices(3);
+        assertEquals(List.of(), archive.readStatus().restorableIntervals());
+
+        long lentMs = test.events.getWallTimeMs();
+        returns.releaseFrames();
+        runAllSlices(3);
+        assertFalse(isListed(lentMs));
+        for (Interval interval : archive.readStatus().restorableIntervals()) {
+            archive.takeCut(interval.startMs(), 0);
+        }
+        assertRestoresCounter(
+                archive.readStatus().restorableIntervals().getLast().endMs());
+    }
+
+    private void runAllSlices(int sliceCount) throws IOException {
+        List<ArchiveWorker> workers = new ArrayList<>();
+        try {
+            for (int index = 0; index < sliceCount; index++) {
+                workers.add(startWorker(new Slice(index, sliceCount)));
+            }
+            for (int round = 0; round < 12; round++) {
+                for (ArchiveWorker worker : workers) {
+                    runWorkerRounds(worker, 1);
+                }
+            }
+        } finally {
+            workers.forEach(ArchiveWorker::close);
         }
     }
 
@@ -415,6 +435,29 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
                         (_, call) -> restoredState != null ? restoredState : call.call()),
                 ArchiveOptions.createDefault(slice, retentionMs),
                 () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
+    }
+
+    /** Shard 1 owns the row. */
+    private ScriptedNetwork.HeldFrames stopSpareShardWithBorrowedRow() {
+        int shardId = isolateOnReservedNodes();
+        long ownerPartitionId = LongStream.iterate(0, id -> id + 1)
+                .filter(id -> test.getState()
+                                .getOwner(CounterApplication.PARTITION.hashPartition(id))
+                                .shardId()
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        ScriptedNetwork network = new ScriptedNetwork(test.cluster);
+        test.cluster.getNetwork().setFrameFilter(network);
+        ScriptedNetwork.HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
+        test.cluster
+                .getRequests()
+                .executeRequest(
+                        INCREMENT,
+                        new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(ownerPartitionId, 0)), ""));
+        endIsolation(shardId);
+        unreachableShardId = shardId;
+        return returns;
     }
 
     private void archiveBesideUnreachableSpareShard() throws IOException {

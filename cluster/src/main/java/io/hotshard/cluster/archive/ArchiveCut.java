@@ -127,7 +127,7 @@ public final class ArchiveCut implements AutoCloseable {
         }
     }
 
-    /** The worker of a spare shard sees only the loans of its own slice. */
+    /** The view omits such times, unless a worker of release 0.4.0 has dropped its loan periods, or had an outdated directory. */
     private void requireBorrowers(int ownerShardId, ShardImage owner) throws IOException {
         for (int shardId : LoanSettlement.listBorrowerShardIds(owner.getSystemRows())) {
             if (!windowsByShardId.containsKey(shardId)

@@ -73,7 +73,7 @@ final class ArchiveView {
                     .getOrDefault(firstUse.getKey().intValue(), List.of())
                     .forEach(chain -> covered.add(chain.interval()));
             covered.addAll(listAbandonedIntervals(firstUse.getKey().intValue()));
-            covered.addAll(listSpareIntervals(firstUse.getKey().intValue()));
+            covered.addAll(listOmissibleIntervals(firstUse.getKey().intValue()));
             intervals = intersectIntervals(intervals, mergeIntervals(covered));
         }
         for (Head head : heads) {
@@ -133,6 +133,27 @@ final class ArchiveView {
                 .filter(pause -> pause.startMs() <= timeMs && timeMs <= pause.endMs())
                 .map(StreamCatalog.Pause::functionName)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the times at which the shard was spare, and had borrowed no row from any slice. */
+    private List<Interval> listOmissibleIntervals(int shardId) {
+        List<Interval> intervals = mergeIntervals(listSpareIntervals(shardId));
+        for (Head head : heads) {
+            for (StreamCatalog.LoanPeriod period : head.catalog().loanPeriods()) {
+                if (period.borrowerShardId() == shardId) {
+                    intervals = intersectIntervals(intervals, listTimesOutside(period));
+                }
+            }
+        }
+        return intervals;
+    }
+
+    private static List<Interval> listTimesOutside(StreamCatalog.LoanPeriod period) {
+        Interval earlier = new Interval(Long.MIN_VALUE + 1, period.startMs());
+        return mergeIntervals(
+                period.isOpen()
+                        ? List.of(earlier)
+                        : List.of(earlier, new Interval(period.endMs() + 1, Long.MAX_VALUE)));
     }
 
     private List<Interval> listSpareIntervals(int shardId) {

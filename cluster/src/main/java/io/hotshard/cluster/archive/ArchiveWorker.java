@@ -81,6 +81,7 @@ public final class ArchiveWorker implements AutoCloseable {
     private final SpareShardObserver spareShards = new SpareShardObserver();
     private final SparePeriodLocator sparePeriodLocator;
     private final AbandonmentChecker abandonments;
+    private final LoanPeriodRecorder loans;
     private final Backfills backfills;
     private final ObjectDamage damage;
     private final ObjectScrubber scrubber;
@@ -130,6 +131,7 @@ public final class ArchiveWorker implements AutoCloseable {
         sparePeriods.forEach(catalog::recordSparePeriod);
         spareShards.resumePeriods(sparePeriods, lastRoundNs);
         abandonments = new AbandonmentChecker(catalog);
+        loans = new LoanPeriodRecorder(catalog);
         backfills = new Backfills(catalog);
         otherSlices = new SliceUseReader(archive, options.slice(), catalog);
         restorableEnd = new RestorableEndTracker(archive, options, damage, resources.logEnvironment());
@@ -137,6 +139,7 @@ public final class ArchiveWorker implements AutoCloseable {
         prefetcher = new ApplicationPrefetcher(resources.application());
         if (head != null) {
             resumeChains(head);
+            recordLoanPeriods();
         }
         archivedTimeMs = tailsByShardId.isEmpty() ? 0 : computeArchivedTimeMs();
         pauses = new PauseHistory(storedCatalog.pauses(), findPausesKnownTimeMs(head));
@@ -176,6 +179,7 @@ public final class ArchiveWorker implements AutoCloseable {
         prefetcher.setFirstBaseRequests(bases.listRequests().stream()
                 .filter(request -> !tailsByShardId.containsKey(request.shardId()))
                 .collect(Collectors.toSet()));
+        recordLoanPeriods();
         recordSparePeriods();
         applications.archiveApplication(listAllTails(), sequence, prefetch.application());
         recordLoggedPauses();
@@ -400,6 +404,11 @@ public final class ArchiveWorker implements AutoCloseable {
                 .toList();
     }
 
+    private void recordLoanPeriods() {
+        ClusterState state = logClient.getState();
+        loans.recordRound(tailsByShardId.values(), shardId -> SpareShardProof.isSpare(state, shardId));
+    }
+
     /** Lets cuts omit an unreachable spare shard, whose chain can be absent or lack a proof. */
     private void recordSparePeriods() {
         DatedState dated = datedState;
@@ -407,11 +416,10 @@ public final class ArchiveWorker implements AutoCloseable {
             return;
         }
         boolean isTimeWrong = Math.abs(dated.timeMs() - resources.wallTimeMs().getAsLong()) > MAX_CLOCK_ERROR_MS;
-        Set<Integer> borrowerShardIds = tailsByShardId.values().stream()
-                .flatMap(tail -> tail.listBorrowerShardIds().stream())
-                .collect(Collectors.toSet());
         for (int shardId : listNeededShardIds()) {
-            if (isTimeWrong || borrowerShardIds.contains(shardId)) {
+            if (isTimeWrong
+                    || loans.getBorrowerShardIds().contains(shardId)
+                    || otherSlices.hasOpenLoanPeriod(shardId)) {
                 spareShards.forgetShard(shardId);
                 continue;
             }

@@ -5,6 +5,7 @@ import io.hotshard.cluster.archive.StreamCatalog.ArchivedFile;
 import io.hotshard.cluster.archive.StreamCatalog.Base;
 import io.hotshard.cluster.archive.StreamCatalog.Chain;
 import io.hotshard.cluster.archive.StreamCatalog.EndedAbandonment;
+import io.hotshard.cluster.archive.StreamCatalog.LoanPeriod;
 import io.hotshard.cluster.archive.StreamCatalog.Moment;
 import io.hotshard.cluster.archive.StreamCatalog.SparePeriod;
 import io.hotshard.engine.batch.IdEpochs;
@@ -33,6 +34,7 @@ final class CatalogEditor {
     private final List<String> lastBaseObjectNames;
     private final List<EndedAbandonment> endedAbandonments;
     private final List<SparePeriod> sparePeriods;
+    private final List<LoanPeriod> loanPeriods;
     private long firstSequence;
     private @Nullable HistoryPosition firstTerm;
 
@@ -48,6 +50,7 @@ final class CatalogEditor {
         lastBaseObjectNames = new ArrayList<>(catalog.lastBaseObjectNames());
         endedAbandonments = new ArrayList<>(catalog.endedAbandonments());
         sparePeriods = new ArrayList<>(catalog.sparePeriods());
+        loanPeriods = new ArrayList<>(catalog.loanPeriods());
     }
 
     /** Returns the earliest time of each key, in a sorted and thread-safe map. */
@@ -73,7 +76,8 @@ final class CatalogEditor {
                 List.copyOf(endedAbandonments),
                 List.copyOf(sparePeriods),
                 spareVersions,
-                firstTerm);
+                firstTerm,
+                List.copyOf(loanPeriods));
     }
 
     /**
@@ -141,6 +145,26 @@ final class CatalogEditor {
     void recordSparePeriod(SparePeriod period) {
         sparePeriods.removeIf(other -> other.shardId() == period.shardId() && other.startMs() == period.startMs());
         sparePeriods.add(period);
+    }
+
+    /** Starts a loan period, or extends the shard's open one back to startMs. */
+    void openLoanPeriod(int borrowerShardId, long startMs) {
+        for (int index = 0; index < loanPeriods.size(); index++) {
+            LoanPeriod period = loanPeriods.get(index);
+            if (period.isOpen() && period.borrowerShardId() == borrowerShardId) {
+                loanPeriods.set(
+                        index, new LoanPeriod(borrowerShardId, Math.min(startMs, period.startMs()), Long.MAX_VALUE));
+                return;
+            }
+        }
+        loanPeriods.add(new LoanPeriod(borrowerShardId, startMs, Long.MAX_VALUE));
+    }
+
+    /** Ends the open loan periods at endMs, except those of borrowerShardIds. */
+    void closeLoanPeriods(Set<Integer> borrowerShardIds, long endMs) {
+        loanPeriods.replaceAll(period -> period.isOpen() && !borrowerShardIds.contains(period.borrowerShardId())
+                ? new LoanPeriod(period.borrowerShardId(), period.startMs(), endMs)
+                : period);
     }
 
     /** Returns the end of the shard's last spare period, or Long.MIN_VALUE. */
@@ -269,6 +293,12 @@ final class CatalogEditor {
             }
             return chain.withBases(List.copyOf(bases.subList(firstIndex, bases.size())));
         });
+        long firstBaseMs = chains.stream()
+                .flatMap(chain -> chain.bases().stream())
+                .mapToLong(Base::timeMs)
+                .min()
+                .orElse(Long.MIN_VALUE);
+        loanPeriods.removeIf(loanPeriod -> loanPeriod.endMs() < firstBaseMs);
         Set<String> baseDirectories = ArchiveStream.listBaseDirectories(chains);
         lastBaseObjectNames.removeIf(name -> !baseDirectories.contains(ArchiveStream.getParentName(name)));
         firstSequence = Math.max(

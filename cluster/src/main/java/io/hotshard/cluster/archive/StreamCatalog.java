@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sparePeriods those in which the worker could not read the shard, oldest first; likewise empty
  * @param spareVersions the directory versions of the valid {@link SpareShardProof}s of the open chains; likewise empty
  * @param firstTerm that of shard 0, which tells the cluster from another with its ID; likewise null, as in other slices
+ * @param loanPeriods those of this slice's shards; likewise empty
  */
 record StreamCatalog(
         int initialShardCount,
@@ -36,7 +37,8 @@ record StreamCatalog(
         List<EndedAbandonment> endedAbandonments,
         List<SparePeriod> sparePeriods,
         List<SpareVersion> spareVersions,
-        @Nullable HistoryPosition firstTerm) {
+        @Nullable HistoryPosition firstTerm,
+        List<LoanPeriod> loanPeriods) {
     /** Precedes all times, so that a later shard's first batch of a version does not count as its deploy. */
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
@@ -57,7 +59,8 @@ record StreamCatalog(
                 List.of(),
                 List.of(),
                 List.of(),
-                null);
+                null,
+                List.of());
     }
 
     record Moment(long key, long timeMs) {}
@@ -71,6 +74,17 @@ record StreamCatalog(
      * @param shardVersion a later worker continues the period if the directory still has this version for the shard
      */
     record SparePeriod(int shardId, long startMs, long endMs, long shardVersion) {}
+
+    /**
+     * After startMs through endMs, a spare shard can have had borrowed rows, so its spare periods do not apply.
+     *
+     * @param endMs Long.MAX_VALUE until the rows have returned
+     */
+    record LoanPeriod(int borrowerShardId, long startMs, long endMs) {
+        boolean isOpen() {
+            return endMs == Long.MAX_VALUE;
+        }
+    }
 
     /** The shard has been unused since its chain's last barrier if the directory still has shardVersion for it. */
     record SpareVersion(int shardId, long shardVersion) {}
