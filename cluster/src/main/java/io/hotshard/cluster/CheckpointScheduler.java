@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ChangedRows;
 import io.hotshard.storage.checkpoint.ShardStore;
@@ -96,6 +97,8 @@ final class CheckpointScheduler {
         if (hasFiles && nowNs >= nextCleanupNs) {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
+            checkResultFiles();
+            log.getReadVerifier().repeatFailedRead();
             if (!disk.isFull() && !store.isReceivingCheckpoint() && !store.isLoadingRows()) {
                 ageLimit.poll(nowNs, disk.estimateTimeMs(), (long) (disk.getMaxLogAgeMs() / intervalFactor));
                 replaceUnreadableFiles();
@@ -116,9 +119,22 @@ final class CheckpointScheduler {
 
     /** The rows in memory are intact, so a checkpoint repairs both the log and the rows file without a restart. */
     private void replaceUnreadableFiles() {
-        if (handledReadErrorCount < replica.getPeerReadErrorCount()) {
-            handledReadErrorCount = replica.getPeerReadErrorCount();
+        long readErrorCount =
+                replica.getPeerReadErrorCount() + log.getReadVerifier().getDamageCount();
+        if (handledReadErrorCount < readErrorCount) {
+            handledReadErrorCount = readErrorCount;
             ageLimit.requireCheckpoint(store.getCheckpointPosition().index() + 1);
+        }
+    }
+
+    /** A leader hands over if it needs a rebuild, for which only a follower can ask, or if a full disk has stopped its replay. */
+    private void checkResultFiles() {
+        store.verifyFailedResultFile();
+        if (store.hasDamagedResultFile()) {
+            replica.handleReadError();
+        }
+        if (store.getResults().retryDeferredWrites() && store.getResults().isBacklogged()) {
+            replica.transferLeadership(Frames.NO_NODE);
         }
     }
 
