@@ -135,17 +135,6 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 : entriesByName.get(className.replace('.', '/') + ".class");
     }
 
-    /** method is a name followed by a descriptor. A subclass can hide the static ones. */
-    private boolean inheritsTaskMethod(String internalName, String method) {
-        byte[] classFile = findClassFile(internalName.replace('/', '.'));
-        if (classFile == null) {
-            return internalName.matches("java/util/concurrent/(ForkJoinTask|RecursiveTask|RecursiveAction)");
-        }
-        ClassReader reader = new ClassReader(classFile);
-        return !OperandCheckInserter.readMaxLocals(reader).containsKey(method)
-                && inheritsTaskMethod(reader.getSuperName(), method);
-    }
-
     /** A method that is still too large, such as one with many array literals, also omits the charges of its own arrays. */
     private byte[] instrumentClassWithoutChecks(byte[] classFile) {
         Set<String> unchargedMethods = new HashSet<>();
@@ -193,7 +182,7 @@ final class ApplicationClassLoader extends ClassLoader implements HomeInference.
                 return new OperandCheckInserter(
                         maxLocalsByMethod.getOrDefault(
                                 name + descriptor, Type.getArgumentsAndReturnSizes(descriptor) >> 2),
-                        new ParallelCallRewriter(ApplicationClassLoader.this::inheritsTaskMethod, output));
+                        new ParallelCallRewriter(output));
             }
         };
         reader.accept(new MethodReferenceRewriter(reader, instrumenter), 0);

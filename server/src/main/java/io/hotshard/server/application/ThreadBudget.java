@@ -201,8 +201,7 @@ final class ThreadBudget {
                 && Arrays.stream(thread.getStackTrace())
                         .filter(frame -> frame.getModuleName() == null)
                         .limit(1)
-                        .anyMatch(frame -> ApplicationClassLoader.NAME.equals(frame.getClassLoaderName())
-                                || frame.getClassName().equals(SequentialTasks.class.getName()));
+                        .anyMatch(frame -> ApplicationClassLoader.NAME.equals(frame.getClassLoaderName()));
     }
 
     /** An initializer that the limits of a call interrupted would leave its class unusable. */

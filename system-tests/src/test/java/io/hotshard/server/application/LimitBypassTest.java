@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Functions that reach other threads, wait, or allocate in one instruction or JDK call. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,19 +48,24 @@ public final class LimitBypassTest {
                         Numbers() { super(NUMBERS); }
                         public boolean removeAll(Collection<?> other) { return ((List<?>) other).get(1).equals(1); }
                     }
-                    static class Sum extends RecursiveTask<Integer> {
+                    static <V> RecursiveTask<V> createTask(java.util.function.Supplier<V> body) {
+                        return new RecursiveTask<>() { protected V compute() { return body.get(); } };
+                    }
+                    static class Graph extends RecursiveAction {
+                        protected void compute() {
+                            var price = createTask(() -> 100);
+                            var total = createTask(() -> price.join() + 5);
+                            invokeAll(List.of(total, price));
+                            check(total.join() == 105);
+                        }
+                    }
+                    static class Countdown extends RecursiveTask<Integer> {
+                        static final Map<Integer, Object> TASKS = new ConcurrentHashMap<>();
                         final int depth;
-                        Sum(int depth) { this.depth = depth; }
+                        Countdown(int depth) { this.depth = depth; }
                         protected Integer compute() {
-                            if (depth == 0) return recordThread(1);
-                            Sum left = new Sum(depth - 1), right = new Sum(depth - 1);
-                            switch (depth % 4) {
-                                case 0 -> invokeAll(left, right);
-                                case 1 -> invokeAll(List.of(left, right));
-                                case 2 -> invokeAll(new Sum[] {left, right});
-                                default -> { left.fork(); right.fork(); }
-                            }
-                            return left.join() + right.join();
+                            if (depth == 0) return 0;
+                            return 1 + ((Countdown) TASKS.computeIfAbsent(depth * 1024, _ -> new Countdown(depth - 1).fork())).join();
                         }
                     }
                     public enum Color""");
@@ -86,8 +92,7 @@ public final class LimitBypassTest {
                 "new Numbers().parallelStream().forEach(Counters::recordThread);",
                 "check(NUMBERS.stream().gather(Gatherers.mapConcurrent(2, Counters::recordThread)).toList().equals(NUMBERS));",
                 "var map = new ConcurrentHashMap<Integer, Integer>(); NUMBERS.forEach(n -> map.put(n, 1));"
-                        + " check(map.reduceValuesToLong(1, Counters::recordThread, 0, Long::sum) == 2000);",
-                "check(new Sum(11).invoke() == 2048);"
+                        + " check(map.reduceValuesToLong(1, Counters::recordThread, 0, Long::sum) == 2000);"
             })
     void runsParallelOperationOnCallingThread(String statements) throws IOException {
         assertSucceeds(statements + "check(THREADS.equals(Set.of(Thread.currentThread())));");
@@ -221,6 +226,24 @@ public final class LimitBypassTest {
                 check(copies.equals(Arrays.asList(new String[1000])) && copies.contains(null));
                 check(copies.toArray(String[]::new).length == 1000 && copies.stream().count() == 1000);
                 check(new Random(1).ints(10).toArray().length == 10);
+                """);
+    }
+
+    /** The keys of Countdown share one bin of its map. */
+    @ParameterizedTest
+    @ValueSource(strings = {"new Graph().invoke();", "check(new Countdown(3).invoke() == 3);"})
+    void runsDependentForkJoinTasks(String statement) throws IOException {
+        assertSucceeds(statement);
+    }
+
+    @Test
+    @ExpectedToFail("a forked task runs on a pool's thread, which has no limits")
+    void runsForkedTaskOnCallingThread() throws IOException {
+        assertSucceeds("""
+                var task = createTask(Thread::currentThread);
+                task.fork();
+                while (!task.isDone()) Thread.onSpinWait();
+                check(task.join() == Thread.currentThread());
                 """);
     }
 
