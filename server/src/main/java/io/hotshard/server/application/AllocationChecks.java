@@ -4,7 +4,7 @@ import java.lang.reflect.Array;
 import java.util.BitSet;
 import java.util.Collection;
 
-/** Charges what one instruction or JDK call is about to allocate, if that can be far more than its operands. */
+/** Charges what one instruction or JDK method is about to allocate in a call, if that can be far more than its operands. */
 public final class AllocationChecks {
     private static final int MIN_ARRAY_BYTES = 16;
     /** Smaller allocations accumulate slowly enough for the watchdog. */
@@ -13,7 +13,7 @@ public final class AllocationChecks {
     private AllocationChecks() {}
 
     public static void chargeBytes(long byteCount) {
-        if (byteCount >= MIN_CHARGED_BYTES) {
+        if (byteCount >= MIN_CHARGED_BYTES && ExecutionGuard.isInCall()) {
             ExecutionGuard.chargeArray(Math.clamp(byteCount, 0, Integer.MAX_VALUE), Byte.BYTES);
         }
     }
@@ -32,12 +32,9 @@ public final class AllocationChecks {
                 * getElementBytes(array.getClass().componentType()));
     }
 
-    /** An initializer can have a buffer of any size, since it takes no heap. */
     @Precedes("allocateDirect")
     public static void chargeDirectBuffer(int capacity) {
-        if (capacity >= MIN_CHARGED_BYTES && !ExecutionGuard.isInitializing()) {
-            chargeBytes(capacity);
-        }
+        chargeBytes(capacity);
     }
 
     @Precedes({"set", "flip"})

@@ -94,8 +94,9 @@ public final class ExecutionGuard implements FunctionMonitor {
         chargeArray(Math.clamp((long) rowCount * Math.max(1, columnCount), 0, Integer.MAX_VALUE), elementBytes);
     }
 
-    static boolean isInitializing() {
-        return CURRENT_BUDGET.get().isInitializing();
+    /** An initialization keeps its threads and the JDK's own allocations, since a jar that is deployed must keep loading. */
+    static boolean isInCall() {
+        return CURRENT_BUDGET.get().isInCall();
     }
 
     /** Runs the initialization of an application, which can take far longer than a call. */

@@ -25,6 +25,11 @@ public final class GuardedCollections {
         return operand instanceof List<?> list && list.size() > MAX_UNGUARDED_SIZE ? new GuardedView<>(list) : operand;
     }
 
+    /** Precedes a bulk operation of ConcurrentHashMap, which is parallel from threshold entries on. */
+    public static long selectParallelismThreshold(long threshold) {
+        return ExecutionGuard.isInCall() ? Long.MAX_VALUE : threshold;
+    }
+
     /** Follows Collections.nCopies, whose list takes no memory, so that no limit bounds the JDK's loops over it. */
     public static <E> List<E> guardCopies(List<E> copies) {
         return copies.size() > MAX_UNGUARDED_SIZE ? new GuardedCopies<>(copies.size(), copies.getFirst()) : copies;
@@ -74,13 +79,13 @@ public final class GuardedCollections {
 
         @Override
         public Object[] toArray() {
-            ExecutionGuard.chargeArray(size, GuardInserter.REFERENCE_BYTES);
+            AllocationChecks.chargeBytes((long) size * GuardInserter.REFERENCE_BYTES);
             return Collections.nCopies(size, element).toArray();
         }
 
         @Override
         public <T> T[] toArray(T[] array) {
-            ExecutionGuard.chargeArray(array.length < size ? size : 0, GuardInserter.REFERENCE_BYTES);
+            AllocationChecks.chargeBytes(array.length < size ? (long) size * GuardInserter.REFERENCE_BYTES : 0);
             return Collections.nCopies(size, element).toArray(array);
         }
     }

@@ -1,6 +1,7 @@
 package io.hotshard.server.application;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.BaseStream;
 import java.util.stream.DoubleStream;
@@ -35,32 +36,26 @@ public final class GuardedStreams {
         if (stream == null) {
             return null;
         }
-        return ExecutionGuard.isInitializing()
-                ? stream.peek(_ -> acceptElement())
-                : stream.filter(_ -> acceptElement());
+        return !ExecutionGuard.isInCall() ? stream.peek(_ -> acceptElement()) : stream.filter(_ -> acceptElement());
     }
 
     public static @Nullable LongStream guardStream(@Nullable LongStream stream) {
         if (stream == null) {
             return null;
         }
-        return ExecutionGuard.isInitializing()
-                ? stream.peek(_ -> acceptElement())
-                : stream.filter(_ -> acceptElement());
+        return !ExecutionGuard.isInCall() ? stream.peek(_ -> acceptElement()) : stream.filter(_ -> acceptElement());
     }
 
     public static @Nullable DoubleStream guardStream(@Nullable DoubleStream stream) {
         if (stream == null) {
             return null;
         }
-        return ExecutionGuard.isInitializing()
-                ? stream.peek(_ -> acceptElement())
-                : stream.filter(_ -> acceptElement());
+        return !ExecutionGuard.isInCall() ? stream.peek(_ -> acceptElement()) : stream.filter(_ -> acceptElement());
     }
 
     /** Follows a call that can return a parallel stream. */
     public static void makeSequential(@Nullable BaseStream<?, ?> stream) {
-        if (stream != null && stream.isParallel()) {
+        if (stream != null && stream.isParallel() && ExecutionGuard.isInCall()) {
             // The JDK's streams return themselves.
             var _ = stream.sequential();
         }
@@ -68,11 +63,21 @@ public final class GuardedStreams {
 
     /** Replaces {@link Gatherers#mapConcurrent}, which runs mapper on virtual threads. */
     public static <T, R> Gatherer<T, ?, R> mapConcurrent(int maxConcurrency, Function<? super T, ? extends R> mapper) {
-        if (maxConcurrency < 1) {
-            throw new IllegalArgumentException("maxConcurrency=" + maxConcurrency + " is not positive");
-        }
-        Objects.requireNonNull(mapper);
-        return Gatherer.ofSequential((_, element, downstream) -> downstream.push(mapper.apply(element)));
+        return bypassInCalls(Gatherers.<T, R>mapConcurrent(maxConcurrency, mapper), mapper);
+    }
+
+    /** It decides when the stream is evaluated, because a call can use a gatherer that an initializer has created. */
+    private static <T, S, R> Gatherer<T, ?, R> bypassInCalls(
+            Gatherer<T, S, R> concurrent, Function<? super T, ? extends R> mapper) {
+        return Gatherer.<T, Optional<S>, R>ofSequential(
+                () -> ExecutionGuard.isInCall()
+                        ? Optional.empty()
+                        : Optional.of(concurrent.initializer().get()),
+                (state, element, downstream) -> state.isPresent()
+                        ? concurrent.integrator().integrate(state.get(), element, downstream)
+                        : downstream.push(mapper.apply(element)),
+                (state, downstream) ->
+                        state.ifPresent(value -> concurrent.finisher().accept(value, downstream)));
     }
 
     public static IntStream createRange(int start, int end, boolean includesEnd) {

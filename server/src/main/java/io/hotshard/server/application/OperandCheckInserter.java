@@ -107,7 +107,8 @@ final class OperandCheckInserter extends MethodVisitor {
             emitStaticCall(GuardedCollections.class, "guardOperand", "(Ljava/util/Collection;)Ljava/util/Collection;");
         } else if (BULK_OPERATION.matcher(method).matches()) {
             emitStores(argumentTypes);
-            super.visitLdcInsn(Long.MAX_VALUE);
+            super.visitVarInsn(Opcodes.LLOAD, firstFreeSlot);
+            emitStaticCall(GuardedCollections.class, "selectParallelismThreshold", "(J)J");
             super.visitVarInsn(Opcodes.LSTORE, firstFreeSlot);
             emitLoads(argumentTypes);
         }

@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.hotshard.api.FunctionMonitor.Phase;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +40,9 @@ final class ThreadBudget {
     private static final long MIN_RUNAWAY_STEP_COUNT = 1_000_000;
     /** Steps are counted for this many ticks after a trial, so that the next one is aborted on time. */
     private static final int TRIAL_TICK_COUNT = 100;
+
+    /** A class initializer can wait this long for its other threads before that counts. */
+    private static final long INITIALIZER_WAIT_TICK_COUNT = TimeUnit.SECONDS.toNanos(5) / Watchdog.TICK_NS;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
@@ -198,6 +202,7 @@ final class ThreadBudget {
         Thread.State state = thread.getState();
         return (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING)
                 && functionName != null
+                && (initializerDepth == 0 || tickCount > INITIALIZER_WAIT_TICK_COUNT)
                 && Arrays.stream(thread.getStackTrace())
                         .filter(frame -> frame.getModuleName() == null)
                         .limit(1)
@@ -219,8 +224,9 @@ final class ThreadBudget {
         }
     }
 
-    boolean isInitializing() {
-        return limits.equals(Limits.INITIALIZATION);
+    /** False during the loading of a jar, in a class initializer, and on the threads that those use. */
+    boolean isInCall() {
+        return isRunning(sequence.getPlain()) && functionName != null && initializerDepth == 0;
     }
 
     void countStep() {
@@ -270,9 +276,13 @@ final class ThreadBudget {
 
     /** The estimate does not depend on the JIT, so its error is no timeout that a retry could avoid. */
     void checkEstimate(double estimatedNs) {
-        if (estimatedNs > TimeUnit.MILLISECONDS.toNanos(limits.hardCpuMs())) {
-            String message = "an operation on a huge number or pattern would use more than " + limits.hardCpuMs()
-                    + " ms of CPU time";
+        // A thread of the JDK can work for an initializer.
+        boolean isJdkThread =
+                !isRunning(sequence.getPlain()) && (thread.isVirtual() || thread instanceof ForkJoinWorkerThread);
+        long maxCpuMs = (isJdkThread ? Limits.INITIALIZATION : limits).hardCpuMs();
+        if (estimatedNs > TimeUnit.MILLISECONDS.toNanos(maxCpuMs)) {
+            String message =
+                    "an operation on a huge number or pattern would use more than " + maxCpuMs + " ms of CPU time";
             if (isRunning(sequence.getPlain())) {
                 recordViolation(new Violation(sequence.getPlain(), message, false, UNCONDITIONAL, limits), 0);
             }

@@ -51,6 +51,13 @@ public final class LimitBypassTest {
                     static <V> RecursiveTask<V> createTask(java.util.function.Supplier<V> body) {
                         return new RecursiveTask<>() { protected V compute() { return body.get(); } };
                     }
+                    static class Gathering {
+                        static final Gatherer<Integer, ?, Integer> GATHERER = Gatherers.mapConcurrent(2, Counters::recordThread);
+                    }
+                    static class Initialization {
+                        static final boolean IS_PARALLEL = StreamSupport.stream(NUMBERS.spliterator(), true).isParallel();
+                        static final List<Integer> RESULTS = NUMBERS.stream().gather(Gathering.GATHERER).toList();
+                    }
                     static class Graph extends RecursiveAction {
                         protected void compute() {
                             var price = createTask(() -> 100);
@@ -91,11 +98,12 @@ public final class LimitBypassTest {
                 "StreamSupport.intStream(Arrays.spliterator(new int[2000]), true).forEach(Counters::recordThread);",
                 "new Numbers().parallelStream().forEach(Counters::recordThread);",
                 "check(NUMBERS.stream().gather(Gatherers.mapConcurrent(2, Counters::recordThread)).toList().equals(NUMBERS));",
+                "check(NUMBERS.stream().gather(Gathering.GATHERER).toList().equals(NUMBERS));",
                 "var map = new ConcurrentHashMap<Integer, Integer>(); NUMBERS.forEach(n -> map.put(n, 1));"
                         + " check(map.reduceValuesToLong(1, Counters::recordThread, 0, Long::sum) == 2000);"
             })
     void runsParallelOperationOnCallingThread(String statements) throws IOException {
-        assertSucceeds(statements + "check(THREADS.equals(Set.of(Thread.currentThread())));");
+        assertSucceeds("THREADS.clear();" + statements + "check(THREADS.equals(Set.of(Thread.currentThread())));");
     }
 
     @ParameterizedTest
@@ -248,6 +256,12 @@ public final class LimitBypassTest {
     }
 
     @Test
+    void preservesThreadsOfInitializer() throws IOException {
+        assertSucceeds("check(Initialization.IS_PARALLEL && Initialization.RESULTS.equals(NUMBERS));"
+                + "check(!THREADS.contains(Thread.currentThread()));");
+    }
+
+    @Test
     void passesListToApplicationsOwnCollection() throws IOException {
         assertSucceeds("List<Integer> numbers = new Numbers(); check(numbers.removeAll(NUMBERS));");
     }
@@ -281,10 +295,10 @@ public final class LimitBypassTest {
     /** The limits of an initialization make the result independent of the machine's speed. */
     private void assertSucceeds(String statements) throws IOException {
         Catalog catalog = loadFunction(statements);
-        assertEquals(
-                Result.ok(),
-                ExecutionGuard.runInitialization(
-                        getClass().getClassLoader(), () -> executeBody(catalog.findFunction("run"))));
+        assertEquals(Result.ok(), ExecutionGuard.runInitialization(getClass().getClassLoader(), () -> {
+            catalog.getMonitor().beginExecution(catalog.findFunction("run"), Phase.BODY);
+            return executeBody(catalog.findFunction("run"));
+        }));
     }
 
     private static void executeCall(Catalog catalog) {
