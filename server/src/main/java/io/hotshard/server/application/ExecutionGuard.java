@@ -99,6 +99,14 @@ public final class ExecutionGuard implements FunctionMonitor {
         return CURRENT_BUDGET.get().isInCall();
     }
 
+    static void recordLongStream() {
+        CURRENT_BUDGET.get().recordLongStream();
+    }
+
+    static boolean isInCallWithLongStream() {
+        return CURRENT_BUDGET.get().isInCallWithLongStream();
+    }
+
     /** Runs the initialization of an application, which can take far longer than a call. */
     static <T> T runInitialization(ClassLoader loader, Supplier<T> initialization) {
         ThreadBudget budget = CURRENT_BUDGET.get();

@@ -10,13 +10,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Spliterator;
-import java.util.Spliterators;
 import org.jspecify.annotations.Nullable;
 
 /** Makes containsAll, removeAll and retainAll interruptible. With lists, they compare each pair of elements. Also guards nCopies. */
 public final class GuardedCollections {
     private static final int MAX_UNGUARDED_SIZE = 256;
-    private static final int MAX_SIZED_STREAM_LENGTH = 1 << 22;
 
     private GuardedCollections() {}
 
@@ -69,24 +67,53 @@ public final class GuardedCollections {
             return Objects.equals(value, element);
         }
 
-        /** Its size is unknown, since a stream's toList would otherwise allocate all elements before the first step. */
+        @Override
+        public int indexOf(@Nullable Object value) {
+            return contains(value) ? 0 : -1;
+        }
+
+        @Override
+        public int lastIndexOf(@Nullable Object value) {
+            return contains(value) ? size - 1 : -1;
+        }
+
+        @Override
+        public List<E> subList(int startIndex, int endIndex) {
+            return guardCopies(createCopies().subList(startIndex, endIndex));
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return createCopies().equals(other instanceof GuardedCopies<?> guarded ? guarded.createCopies() : other);
+        }
+
+        @Override
+        public int hashCode() {
+            return createCopies().hashCode();
+        }
+
         @Override
         public Spliterator<E> spliterator() {
-            return size > MAX_SIZED_STREAM_LENGTH
-                    ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED)
-                    : super.spliterator();
+            if (size >= GuardedStreams.MIN_LONG_STREAM_LENGTH) {
+                ExecutionGuard.recordLongStream();
+            }
+            return super.spliterator();
         }
 
         @Override
         public Object[] toArray() {
             AllocationChecks.chargeBytes((long) size * GuardInserter.REFERENCE_BYTES);
-            return Collections.nCopies(size, element).toArray();
+            return createCopies().toArray();
         }
 
         @Override
         public <T> T[] toArray(T[] array) {
             AllocationChecks.chargeBytes(array.length < size ? (long) size * GuardInserter.REFERENCE_BYTES : 0);
-            return Collections.nCopies(size, element).toArray(array);
+            return createCopies().toArray(array);
+        }
+
+        private List<E> createCopies() {
+            return Collections.nCopies(size, element);
         }
     }
 

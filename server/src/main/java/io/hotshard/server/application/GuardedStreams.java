@@ -1,6 +1,5 @@
 package io.hotshard.server.application;
 
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.BaseStream;
@@ -17,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * pipeline need not call application code. An application's method of the same name can return null. {@link GuardInserter} and
  * {@link ParallelCallRewriter} insert the calls.
  *
- * <p>If a stream knows its size, toArray, toList and sorted allocate for all elements before the first step. A filter hides the size. An
- * initializer keeps it, because a growing buffer needs more memory, and a jar that is deployed must keep loading.
+ * <p>If a stream knows its size, toArray, toList and sorted allocate for all elements before the first step. Once a call has created a stream
+ * that can be too long for that, a filter hides the size from those three methods. Others keep it, so that count needs no iteration.
  */
 public final class GuardedStreams {
     /** A shorter range ends within microseconds, so it is spared the additional pipeline stage. */
     private static final int MIN_GUARDED_RANGE_LENGTH = 4096;
-    /** Up to this length, an array of all elements is within the allocation limit. */
-    private static final int MIN_UNSIZED_RANGE_LENGTH = 1 << 24;
+    /** Below this length, an array of ints or references is within the allocation limit. */
+    static final int MIN_LONG_STREAM_LENGTH = 1 << 25;
 
     private GuardedStreams() {}
 
@@ -33,24 +32,34 @@ public final class GuardedStreams {
     }
 
     public static @Nullable IntStream guardStream(@Nullable IntStream stream) {
-        if (stream == null) {
-            return null;
-        }
-        return !ExecutionGuard.isInCall() ? stream.peek(_ -> acceptElement()) : stream.filter(_ -> acceptElement());
+        ExecutionGuard.recordLongStream();
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
     public static @Nullable LongStream guardStream(@Nullable LongStream stream) {
-        if (stream == null) {
-            return null;
-        }
-        return !ExecutionGuard.isInCall() ? stream.peek(_ -> acceptElement()) : stream.filter(_ -> acceptElement());
+        ExecutionGuard.recordLongStream();
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
     public static @Nullable DoubleStream guardStream(@Nullable DoubleStream stream) {
-        if (stream == null) {
-            return null;
-        }
-        return !ExecutionGuard.isInCall() ? stream.peek(_ -> acceptElement()) : stream.filter(_ -> acceptElement());
+        ExecutionGuard.recordLongStream();
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
+    }
+
+    public static <T> Stream<T> hideSize(Stream<T> stream) {
+        return ExecutionGuard.isInCallWithLongStream() ? stream.filter(_ -> true) : stream;
+    }
+
+    public static IntStream hideSize(IntStream stream) {
+        return ExecutionGuard.isInCallWithLongStream() ? stream.filter(_ -> true) : stream;
+    }
+
+    public static LongStream hideSize(LongStream stream) {
+        return ExecutionGuard.isInCallWithLongStream() ? stream.filter(_ -> true) : stream;
+    }
+
+    public static DoubleStream hideSize(DoubleStream stream) {
+        return ExecutionGuard.isInCallWithLongStream() ? stream.filter(_ -> true) : stream;
     }
 
     /** Follows a call that can return a parallel stream. */
@@ -82,31 +91,19 @@ public final class GuardedStreams {
 
     public static IntStream createRange(int start, int end, boolean includesEnd) {
         IntStream range = includesEnd ? IntStream.rangeClosed(start, end) : IntStream.range(start, end);
-        if (isShorter(start, end, MIN_GUARDED_RANGE_LENGTH)) {
-            return range;
-        }
-        return canKeepSize(start, end) ? range.peek(_ -> acceptElement()) : Objects.requireNonNull(guardStream(range));
+        return inspectRange(start, end) ? range.peek(_ -> ExecutionGuard.countStep()) : range;
     }
 
     public static LongStream createRange(long start, long end, boolean includesEnd) {
         LongStream range = includesEnd ? LongStream.rangeClosed(start, end) : LongStream.range(start, end);
-        if (isShorter(start, end, MIN_GUARDED_RANGE_LENGTH)) {
-            return range;
+        return inspectRange(start, end) ? range.peek(_ -> ExecutionGuard.countStep()) : range;
+    }
+
+    /** Records a long range, and returns whether the range must count steps. */
+    private static boolean inspectRange(long start, long end) {
+        if (Long.compareUnsigned(end - start, MIN_LONG_STREAM_LENGTH) >= 0) {
+            ExecutionGuard.recordLongStream();
         }
-        return canKeepSize(start, end) ? range.peek(_ -> acceptElement()) : Objects.requireNonNull(guardStream(range));
-    }
-
-    /** The JDK refuses an array for a range beyond the int values, and count needs no iteration if the size is known. */
-    private static boolean canKeepSize(long start, long end) {
-        return isShorter(start, end, MIN_UNSIZED_RANGE_LENGTH) || !isShorter(start, end, Integer.MAX_VALUE + 1L);
-    }
-
-    private static boolean isShorter(long start, long end, long length) {
-        return Long.compareUnsigned(end - start, length) < 0;
-    }
-
-    private static boolean acceptElement() {
-        ExecutionGuard.countStep();
-        return true;
+        return Long.compareUnsigned(end - start, MIN_GUARDED_RANGE_LENGTH) >= 0;
     }
 }

@@ -37,6 +37,9 @@ final class OperandCheckInserter extends MethodVisitor {
     private static final Pattern COLLECTION_COMPARISON =
             Pattern.compile("java/util/[\\w/]+\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z");
 
+    private static final Pattern STREAM_BUFFERING =
+            Pattern.compile("java/util/stream/(Int|Long|Double)?Stream\\.(toArray|toList|sorted)\\(.*");
+
     private record Signature(String methodName, List<Type> operandTypes) {}
 
     private static final Map<Signature, Method> CHECKS_BY_SIGNATURE = new HashMap<>();
@@ -105,6 +108,11 @@ final class OperandCheckInserter extends MethodVisitor {
                     ReflectiveCalls.class, "checkConstructor", "(Ljava/lang/reflect/Constructor;[Ljava/lang/Object;)V");
         } else if (COLLECTION_COMPARISON.matcher(method).matches()) {
             emitStaticCall(GuardedCollections.class, "guardOperand", "(Ljava/util/Collection;)Ljava/util/Collection;");
+        } else if (opcode == Opcodes.INVOKEINTERFACE
+                && STREAM_BUFFERING.matcher(method).matches()) {
+            emitStores(argumentTypes);
+            emitStaticCall(GuardedStreams.class, "hideSize", "(L" + owner + ";)L" + owner + ";");
+            emitLoads(argumentTypes);
         } else if (BULK_OPERATION.matcher(method).matches()) {
             emitStores(argumentTypes);
             super.visitVarInsn(Opcodes.LLOAD, firstFreeSlot);

@@ -70,6 +70,9 @@ final class ThreadBudget {
     /** The thread's allocated bytes before the first of them. */
     private long allocatedBytesBeforeArrays;
 
+    /** See {@link GuardedStreams}. */
+    private boolean hasLongStream;
+
     /** The number of running class initializers, and the limits outside them. */
     private int initializerDepth;
 
@@ -144,6 +147,7 @@ final class ThreadBudget {
         phase = newPhase;
         partitionHash = newPartitionHash;
         arrayBytes = 0;
+        hasLongStream = false;
         sequence.setRelease((sequence.getPlain() + 1) | 1);
     }
 
@@ -227,6 +231,14 @@ final class ThreadBudget {
     /** False during the loading of a jar, in a class initializer, and on the threads that those use. */
     boolean isInCall() {
         return isRunning(sequence.getPlain()) && functionName != null && initializerDepth == 0;
+    }
+
+    void recordLongStream() {
+        hasLongStream = true;
+    }
+
+    boolean isInCallWithLongStream() {
+        return hasLongStream && isInCall();
     }
 
     void countStep() {

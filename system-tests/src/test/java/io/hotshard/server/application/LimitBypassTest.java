@@ -164,6 +164,8 @@ public final class LimitBypassTest {
             strings = {
                 "IntStream.range(0, Integer.MAX_VALUE).toArray();",
                 "LongStream.range(0, Integer.MAX_VALUE).boxed().toList();",
+                "LongStream.range(0, Long.MAX_VALUE).limit(Integer.MAX_VALUE).toArray();",
+                "IntStream.range(0, Integer.MAX_VALUE).boxed().toArray(Integer[]::new);",
                 "new Random(1).doubles(Integer.MAX_VALUE).sorted().findFirst();",
                 "Collections.nCopies(Integer.MAX_VALUE, 1).stream().toList();",
                 "Collections.nCopies(Integer.MAX_VALUE, 1).stream().collect(Collectors.toSet());"
@@ -259,6 +261,24 @@ public final class LimitBypassTest {
     void preservesThreadsOfInitializer() throws IOException {
         assertSucceeds("check(Initialization.IS_PARALLEL && Initialization.RESULTS.equals(NUMBERS));"
                 + "check(!THREADS.contains(Thread.currentThread()));");
+    }
+
+    @Test
+    void preservesConstantTimeOperations() throws IOException {
+        assertSucceeds("""
+                int size = Integer.MAX_VALUE;
+                for (int index = 0; index < 100; index++) {
+                    check(LongStream.range(0, size).count() == size);
+                    check(IntStream.range(0, size).sorted().findFirst().getAsInt() == 0);
+                    check(new Random(1).ints(100).spliterator().getExactSizeIfKnown() == 100);
+                    List<String> copies = Collections.nCopies(size, "free");
+                    check(copies.stream().count() == size && copies.indexOf("sold") == -1 && copies.lastIndexOf("sold") == -1);
+                    check(copies.indexOf("free") == 0 && copies.lastIndexOf("free") == size - 1);
+                    check(copies.equals(Collections.nCopies(size, "free")) && !copies.subList(1, size).equals(copies));
+                    check(copies.hashCode() == copies.subList(0, size).hashCode());
+                    check(Stream.of(2, 1).sorted(Comparator.naturalOrder()).toList().equals(List.of(1, 2)));
+                }
+                """);
     }
 
     @Test
