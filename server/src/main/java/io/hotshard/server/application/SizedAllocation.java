@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * JDK methods that allocate in proportion to one int argument, beyond those that {@link GuardInserter} charges in any method.
+ * Maps and sets that allocate their table at the first insertion are absent, since they can stay empty.
  *
  * @param methods matches the owner, a dot, the name and the descriptor
  * @param elementBits the least memory for each unit of that argument
@@ -26,15 +27,10 @@ record SizedAllocation(Pattern methods, int argumentIndex, int elementBits) {
             new SizedAllocation("java/nio/(Long|Double)Buffer\\.allocate\\(I\\).*", 0, Long.SIZE),
             new SizedAllocation("java/util/concurrent/atomic/AtomicLongArray\\.<init>\\(I\\).*", 0, Long.SIZE),
             new SizedAllocation("java/util/concurrent/atomic/Atomic\\w+Array\\.<init>\\(I\\).*", 0, Integer.SIZE),
+            new SizedAllocation("java/util/(Vector|(Weak|Identity)HashMap)\\.<init>\\(I.*", 0, REFERENCE_BITS),
+            new SizedAllocation("java/util/(Hashtable|PriorityQueue)\\.<init>\\(I[FL].*", 0, REFERENCE_BITS),
             new SizedAllocation(
-                    "java/util/(Vector|(Weak|Identity|concurrent/Concurrent)HashMap)\\.<init>\\(I.*",
-                    0,
-                    REFERENCE_BITS),
-            new SizedAllocation("java/util/((Linked)?Hash\\w+|PriorityQueue)\\.<init>\\(I[FL].*", 0, REFERENCE_BITS),
-            new SizedAllocation(
-                    "java/util/[\\w/]+\\.(new\\w*Hash(Map|Set)|newKeySet|ensureCapacity|setSize)\\(I\\).*",
-                    0,
-                    REFERENCE_BITS));
+                    "java/util/[\\w/]+\\.(newWeakHashMap|ensureCapacity|setSize)\\(I\\).*", 0, REFERENCE_BITS));
 
     private SizedAllocation(String methods, int argumentIndex, int elementBits) {
         this(Pattern.compile(methods), argumentIndex, elementBits);

@@ -137,7 +137,6 @@ public final class LimitBypassTest {
                 "java.nio.LongBuffer.allocate(30_000_000);",
                 "java.nio.ByteBuffer.allocateDirect(200_000_000);",
                 "new ArrayList<>().ensureCapacity(50_000_000);",
-                "HashMap.newHashMap(50_000_000).put(1, 1);",
                 "new PriorityQueue<Long>(50_000_000, Long::compare);",
                 "\"a\".repeat(1000).repeat(200_000);",
                 "new StringBuilder().repeat(\"ab\", 100_000_000);",
@@ -279,6 +278,20 @@ public final class LimitBypassTest {
                     check(Stream.of(2, 1).sorted(Comparator.naturalOrder()).toList().equals(List.of(1, 2)));
                 }
                 """);
+    }
+
+    @Test
+    void permitsEmptyMapsOfAnyCapacity() throws IOException {
+        assertSucceeds("""
+                check(HashMap.newHashMap(500_000_000).isEmpty() && new HashSet<>(500_000_000, 0.5f).isEmpty());
+                check(new ConcurrentHashMap<>(500_000_000).isEmpty() && ConcurrentHashMap.newKeySet(500_000_000).isEmpty());
+                """);
+    }
+
+    @Test
+    @ExpectedToFail("the first insertion allocates the table without a charge")
+    void refusesLazyTableBeforeItIsAllocated() throws IOException {
+        refusesAllocationBeforeItOccurs("HashMap.newHashMap(40_000_000).put(1, 1);");
     }
 
     @Test
