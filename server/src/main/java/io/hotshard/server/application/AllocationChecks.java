@@ -135,17 +135,23 @@ public final class AllocationChecks {
         chargeBytes(matchCount * addedLength);
     }
 
-    /** Charges the padding that the specifiers of a format string request. */
+    /** Charges the padding and the fraction digits that the specifiers of a format string request. */
     static void chargeFieldWidths(String format) {
         long totalWidth = 0;
         int index = format.indexOf('%');
         while (index >= 0) {
             long width = 0;
-            for (index++; index < format.length() && "-#+ ,(<$0123456789".indexOf(format.charAt(index)) >= 0; index++) {
+            long widthBeforeDot = -1;
+            for (index++;
+                    index < format.length() && "-#+ ,(<$.0123456789".indexOf(format.charAt(index)) >= 0;
+                    index++) {
+                widthBeforeDot = format.charAt(index) == '.' ? width : widthBeforeDot;
                 int digit = Character.digit(format.charAt(index), 10);
                 width = digit < 0 ? 0 : Math.min(width * 10 + digit, Integer.MAX_VALUE);
             }
-            totalWidth += width;
+            // The precision of other conversions only truncates.
+            boolean isFloatingPoint = index < format.length() && "aAeEfgG".indexOf(format.charAt(index)) >= 0;
+            totalWidth += widthBeforeDot < 0 || isFloatingPoint ? Math.max(width, widthBeforeDot) : widthBeforeDot;
             index = format.indexOf('%', index + 1);
         }
         chargeBytes(totalWidth);

@@ -145,6 +145,8 @@ public final class LimitBypassTest {
                 "\"a\".repeat(1000).replace(\"a\", \"b\".repeat(200_000));",
                 "String.join(\"b\".repeat(200_000), Collections.nCopies(1000, \"\"));",
                 "String.format(\"%200000000d\", 1);",
+                "String.format(\"%.200000000f\", 1.5);",
+                "String.format(\"%200000000.1s\", 1.5);",
                 "new ArrayList<>(Collections.nCopies(50_000_000, 1));"
             })
     void refusesAllocationBeforeItOccurs(String statements) throws IOException {
@@ -227,6 +229,7 @@ public final class LimitBypassTest {
                 check(String.format("%2$3d%%999999999 %1$s", "a", 7).equals("  7%999999999 a"));
                 check(("a" + "c".repeat(99_999)).replace("a", "b".repeat(99_999)).length() == 199_998);
                 check("ab".repeat(1000).replace("", "c".repeat(3000)).length() == 6_005_000);
+                check(String.format("%.999999999s %5.2f", "a", 1.5).length() == 7);
                 BitSet bits = new BitSet();
                 bits.set(2_000_000_000, false);
                 bits.set(3, 5);
