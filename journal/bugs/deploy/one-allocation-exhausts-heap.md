@@ -8,8 +8,8 @@
 **Cause.** Only the last two dimensions were charged, without the rows' headers, and only a few JDK methods.
 
 **Fix.** `AllocationChecks` and `SizedAllocation` charge all dimensions, and the JDK's sized buffers, collections and texts. `nCopies` counts steps.
-A long generated stream hides its size, since `toArray` allocated everything before the first step. The checks are in the instrumentation that inferred homes ignore.
+A long generated stream hides its size from `toArray`, which allocated everything before the first step. The checks are in the instrumentation that inferred homes ignore.
 
-**Cost.** `count` of a range of 2^24 to 2^31 elements now iterates. The methods are a list, so others can remain.
+**Cost.** The methods are a list, so others can remain. The first version had [regressions and gaps](allocation-checks-fail-valid-calls.md).
 
 **Tests.** `LimitBypassTest.refusesAllocationBeforeItOccurs`, `interruptsStreamOfKnownSize` and `preservesResultsOfChargedCalls`.
