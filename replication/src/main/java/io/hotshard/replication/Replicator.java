@@ -331,6 +331,7 @@ final class Replicator {
                 nodeId,
                 isReachable(),
                 isVerified(),
+                isCaughtUp(),
                 hasBoundedLag(),
                 log.getLastIndex() - heldIndex,
                 cpuSpeed,
@@ -587,7 +588,7 @@ final class Replicator {
             return;
         }
         reading = true;
-        log.readEntriesForPeer(
+        log.readEntries(
                 nextIndex,
                 RaftLog.CHUNK_BYTES,
                 entries -> {

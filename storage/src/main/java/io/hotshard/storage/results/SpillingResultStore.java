@@ -294,6 +294,13 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
+    public boolean retryDeferredWrites() {
+        boolean hasDeferredSpills = spillQueue.hasDeferredSpills();
+        spillQueue.retryDeferredSpill();
+        return hasDeferredSpills;
+    }
+
+    @Override
     public long getMemoryBytes() {
         return allocator.getAllocatedBytes() + oldIdIndexer.getMemoryBytes();
     }
@@ -301,6 +308,11 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     /** Discards the results of the batches through logIndex when they close, since the restored files hold them. */
     public void ignoreBatchesThrough(long logIndex) {
         ignoredIndex = logIndex;
+    }
+
+    /** Returns the files whose results are no longer in memory. The caller owns no reference. */
+    public List<ResultFile> getEvictedFiles() {
+        return evictedResults.getFiles();
     }
 
     /** Returns about how many bytes of result files a snapshot would have to wait for. */
@@ -333,6 +345,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 files.add(scheduleSpill(generation, ResultFilter.NONE));
             }
         }
+        spillQueue.requireScheduledSpills();
         return files;
     }
 
