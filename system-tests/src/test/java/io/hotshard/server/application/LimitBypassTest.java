@@ -165,7 +165,7 @@ public final class LimitBypassTest {
             strings = {
                 "IntStream.range(0, Integer.MAX_VALUE).toArray();",
                 "LongStream.range(0, Integer.MAX_VALUE).boxed().toList();",
-                "LongStream.range(0, Long.MAX_VALUE).limit(Integer.MAX_VALUE).toArray();",
+                "LongStream.range(0, Long.MAX_VALUE).limit(2_000_000_000).boxed().toArray(_ -> { throw new AssertionError(); });",
                 "IntStream.range(0, Integer.MAX_VALUE).boxed().toArray(Integer[]::new);",
                 "new Random(1).doubles(Integer.MAX_VALUE).sorted().findFirst();",
                 "Collections.nCopies(Integer.MAX_VALUE, 1).stream().toList();",
