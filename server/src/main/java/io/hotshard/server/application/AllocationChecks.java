@@ -4,7 +4,7 @@ import java.lang.reflect.Array;
 import java.util.BitSet;
 import java.util.Collection;
 
-/** Charges what one instruction or JDK call is about to allocate, if that can be far more than its operands. */
+/** Charges what one instruction or JDK method is about to allocate in a call, if that can be far more than its operands. */
 public final class AllocationChecks {
     private static final int MIN_ARRAY_BYTES = 16;
     /** Smaller allocations accumulate slowly enough for the watchdog. */
@@ -13,7 +13,7 @@ public final class AllocationChecks {
     private AllocationChecks() {}
 
     public static void chargeBytes(long byteCount) {
-        if (byteCount >= MIN_CHARGED_BYTES) {
+        if (byteCount >= MIN_CHARGED_BYTES && ExecutionGuard.isInCall()) {
             ExecutionGuard.chargeArray(Math.clamp(byteCount, 0, Integer.MAX_VALUE), Byte.BYTES);
         }
     }
@@ -32,12 +32,9 @@ public final class AllocationChecks {
                 * getElementBytes(array.getClass().componentType()));
     }
 
-    /** An initializer can have a buffer of any size, since it takes no heap. */
     @Precedes("allocateDirect")
     public static void chargeDirectBuffer(int capacity) {
-        if (capacity >= MIN_CHARGED_BYTES && !ExecutionGuard.isInitializing()) {
-            chargeBytes(capacity);
-        }
+        chargeBytes(capacity);
     }
 
     @Precedes({"set", "flip"})
@@ -138,17 +135,23 @@ public final class AllocationChecks {
         chargeBytes(matchCount * addedLength);
     }
 
-    /** Charges the padding that the specifiers of a format string request. */
+    /** Charges the padding and the fraction digits that the specifiers of a format string request. */
     static void chargeFieldWidths(String format) {
         long totalWidth = 0;
         int index = format.indexOf('%');
         while (index >= 0) {
             long width = 0;
-            for (index++; index < format.length() && "-#+ ,(<$0123456789".indexOf(format.charAt(index)) >= 0; index++) {
+            long widthBeforeDot = -1;
+            for (index++;
+                    index < format.length() && "-#+ ,(<$.0123456789".indexOf(format.charAt(index)) >= 0;
+                    index++) {
+                widthBeforeDot = format.charAt(index) == '.' ? width : widthBeforeDot;
                 int digit = Character.digit(format.charAt(index), 10);
                 width = digit < 0 ? 0 : Math.min(width * 10 + digit, Integer.MAX_VALUE);
             }
-            totalWidth += width;
+            // The precision of other conversions only truncates.
+            boolean isFloatingPoint = index < format.length() && "aAeEfgG".indexOf(format.charAt(index)) >= 0;
+            totalWidth += widthBeforeDot < 0 || isFloatingPoint ? Math.max(width, widthBeforeDot) : widthBeforeDot;
             index = format.indexOf('%', index + 1);
         }
         chargeBytes(totalWidth);

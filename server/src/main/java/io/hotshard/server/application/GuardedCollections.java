@@ -10,19 +10,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Spliterator;
-import java.util.Spliterators;
 import org.jspecify.annotations.Nullable;
 
 /** Makes containsAll, removeAll and retainAll interruptible. With lists, they compare each pair of elements. Also guards nCopies. */
 public final class GuardedCollections {
     private static final int MAX_UNGUARDED_SIZE = 256;
-    private static final int MAX_SIZED_STREAM_LENGTH = 1 << 22;
 
     private GuardedCollections() {}
 
     /** Returns the operand, or a view of it that counts a step for each search and for each element of an iteration. */
     public static @Nullable Collection<?> guardOperand(@Nullable Collection<?> operand) {
         return operand instanceof List<?> list && list.size() > MAX_UNGUARDED_SIZE ? new GuardedView<>(list) : operand;
+    }
+
+    /** Precedes a bulk operation of ConcurrentHashMap, which is parallel from threshold entries on. */
+    public static long selectParallelismThreshold(long threshold) {
+        return ExecutionGuard.isInCall() ? Long.MAX_VALUE : threshold;
     }
 
     /** Follows Collections.nCopies, whose list takes no memory, so that no limit bounds the JDK's loops over it. */
@@ -64,24 +67,53 @@ public final class GuardedCollections {
             return Objects.equals(value, element);
         }
 
-        /** Its size is unknown, since a stream's toList would otherwise allocate all elements before the first step. */
+        @Override
+        public int indexOf(@Nullable Object value) {
+            return contains(value) ? 0 : -1;
+        }
+
+        @Override
+        public int lastIndexOf(@Nullable Object value) {
+            return contains(value) ? size - 1 : -1;
+        }
+
+        @Override
+        public List<E> subList(int startIndex, int endIndex) {
+            return guardCopies(createCopies().subList(startIndex, endIndex));
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return createCopies().equals(other instanceof GuardedCopies<?> guarded ? guarded.createCopies() : other);
+        }
+
+        @Override
+        public int hashCode() {
+            return createCopies().hashCode();
+        }
+
         @Override
         public Spliterator<E> spliterator() {
-            return size > MAX_SIZED_STREAM_LENGTH
-                    ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED)
-                    : super.spliterator();
+            if (size >= GuardedStreams.MIN_LONG_STREAM_LENGTH) {
+                ExecutionGuard.recordLongStream();
+            }
+            return super.spliterator();
         }
 
         @Override
         public Object[] toArray() {
-            ExecutionGuard.chargeArray(size, GuardInserter.REFERENCE_BYTES);
-            return Collections.nCopies(size, element).toArray();
+            AllocationChecks.chargeBytes((long) size * GuardInserter.REFERENCE_BYTES);
+            return createCopies().toArray();
         }
 
         @Override
         public <T> T[] toArray(T[] array) {
-            ExecutionGuard.chargeArray(array.length < size ? size : 0, GuardInserter.REFERENCE_BYTES);
-            return Collections.nCopies(size, element).toArray(array);
+            AllocationChecks.chargeBytes(array.length < size ? (long) size * GuardInserter.REFERENCE_BYTES : 0);
+            return createCopies().toArray(array);
+        }
+
+        private List<E> createCopies() {
+            return Collections.nCopies(size, element);
         }
     }
 
