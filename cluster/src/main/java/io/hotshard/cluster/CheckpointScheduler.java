@@ -129,6 +129,9 @@ final class CheckpointScheduler {
 
     /** A leader hands over if it needs a rebuild, for which only a follower can ask, or if a full disk has stopped its replay. */
     private void checkResultFiles() {
+        if (store.needsRepairByReplay()) {
+            throw new ReplayRequiredException();
+        }
         store.verifyFailedResultFile();
         if (store.hasDamagedResultFile()) {
             replica.handleReadError();
@@ -289,7 +292,8 @@ final class CheckpointScheduler {
         if (appliedIndex < checkpointIndex
                 || appliedIndex < store.getCheckpointEndPosition().index()
                 || checkpointIndex < log.getStartPosition().index()
-                || appliedIndex > log.getLastIndex()) {
+                || appliedIndex > log.getLastIndex()
+                || store.hasUnlistedFailedFile()) {
             return false;
         }
         if (store.isCheckpointDiscarded()) {

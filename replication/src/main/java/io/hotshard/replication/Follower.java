@@ -155,10 +155,16 @@ final class Follower implements Role {
 
     /** Only another replica can replace a result file. The next opening finds the damage, and this replica then rejoins. */
     private void requestRebuildIfDamaged() {
-        if (context.getNowNs() >= nextRebuildRequestNs
-                && context.checkpoints.hasDamagedResultFile()
-                && context.getClusterVersion() >= ClusterVersions.V3) {
-            nextRebuildRequestNs = context.getNowNs() + context.heartbeatIntervalNs;
+        if (context.getNowNs() < nextRebuildRequestNs) {
+            return;
+        }
+        nextRebuildRequestNs = context.getNowNs() + context.heartbeatIntervalNs;
+        if (context.getClusterVersion() < ClusterVersions.V3) {
+            // No leader grants permits yet.
+            if (context.checkpoints.hasWrongResultChecksum()) {
+                throw new ReplicaDamagedException(context.options.shardId());
+            }
+        } else if (context.checkpoints.hasDamagedResultFile()) {
             context.sendMessage(leaderNodeId, new RebuildRequest(context.createHeader(), context.incarnation));
         }
     }

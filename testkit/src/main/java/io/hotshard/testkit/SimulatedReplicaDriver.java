@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import io.hotshard.cluster.DiskBudget;
+import io.hotshard.cluster.ReplayRequiredException;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.DirectoryShard;
@@ -214,6 +215,8 @@ final class SimulatedReplicaDriver implements ReplicaDriver {
             case ReplicaDamagedException _
             when host.wasEverCorrupted() || host.getFiles().hasReadFailures() ->
                 getCopyChecker().checkDestruction(host, "drops its memory");
+            case ReplayRequiredException _
+            when host.wasEverCorrupted() || host.getFiles().hasReadFailures() -> {}
             case MemoryFileSystem.DeviceException _, UnreadableFileException _, ErrorInjector.InjectedError _ -> {}
             case IOException _ when host.wasEverCorrupted() -> {}
             default -> throwUnexpectedFailure(cause);

@@ -61,6 +61,11 @@ public interface CheckpointTransfer {
         return false;
     }
 
+    /** Is {@link #hasDamagedResultFile} without read errors, which can be temporary and affect all replicas. */
+    default boolean hasWrongResultChecksum() {
+        return false;
+    }
+
     /** Starts receiving a checkpoint, and cancels any that is being written locally. One sink at a time. */
     Sink openSink();
 }

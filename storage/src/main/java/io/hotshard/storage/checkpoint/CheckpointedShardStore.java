@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointedShardStore implements ShardStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointedShardStore.class);
 
+    /** About a minute of verifications. A rebuild permit, which spares the quorum, normally arrives much earlier. */
+    private static final int READ_ERRORS_PER_REPLAY = 60;
+
     private final Disk disk;
     private final FileAllocator allocator;
     private final CopySizes sizes;
@@ -221,7 +224,11 @@ public final class CheckpointedShardStore implements ShardStore {
         }
         boolean canProgress = writer.advance(appliedPosition, commitIndex);
         Checkpoint checkpoint = writer.pollCheckpoint();
-        if (checkpoint != null) {
+        if (checkpoint != null && checkpoint.resultFiles().stream().anyMatch(this::isUnlistedFailedFile)) {
+            // The log, which this checkpoint would replace, may hold the only intact copy of those results.
+            checkpoint.releaseFiles();
+            writer = null;
+        } else if (checkpoint != null) {
             checkpointRowBytes = writer.getMaxRowBytes();
             publishingBytes = writer.getWrittenBytes();
             writer = null;
@@ -305,14 +312,41 @@ public final class CheckpointedShardStore implements ShardStore {
 
     @Override
     public boolean hasDamagedResultFile() {
-        ResultFile file = verifier.findDamagedFile();
-        return file != null && streamResultFiles().anyMatch(file::equals);
+        return streamResultFiles().anyMatch(ResultFile::isDamaged);
+    }
+
+    @Override
+    public boolean hasWrongResultChecksum() {
+        return streamResultFiles().anyMatch(ResultFile::hasWrongChecksum);
+    }
+
+    @Override
+    public boolean hasUnlistedFailedFile() {
+        return results.streamFiles().anyMatch(this::isUnlistedFailedFile);
+    }
+
+    @Override
+    public boolean needsRepairByReplay() {
+        // An opening discards a checkpoint that lists a damaged file, and the log cannot replace that.
+        if (isCheckpointInProgress()
+                || isCheckpointDiscarded()
+                || getListedResultFiles().stream().anyMatch(ResultFile::hasFailedRead)) {
+            return false;
+        }
+        return hasWrongResultChecksum()
+                || results.streamFiles().mapToInt(ResultFile::getReadErrorCount).sum() >= READ_ERRORS_PER_REPLAY;
+    }
+
+    private boolean isUnlistedFailedFile(ResultFile file) {
+        return file.hasFailedRead() && !getListedResultFiles().contains(file);
+    }
+
+    private List<ResultFile> getListedResultFiles() {
+        return durableCheckpoint == null ? List.of() : durableCheckpoint.resultFiles();
     }
 
     private Stream<ResultFile> streamResultFiles() {
-        return Stream.concat(
-                durableCheckpoint == null ? Stream.empty() : durableCheckpoint.resultFiles().stream(),
-                results.getEvictedFiles().stream());
+        return Stream.concat(getListedResultFiles().stream(), results.streamFiles());
     }
 
     @Override

@@ -84,6 +84,12 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Rereads a result file whose read has failed, which decides {@link #hasDamagedResultFile}. Call it about once a second. */
     void verifyFailedResultFile();
 
+    /** Returns whether a read has failed in a result file that the checkpoint does not list. No new one is published then. */
+    boolean hasUnlistedFailedFile();
+
+    /** Returns whether result files are damaged, and a reopening would write all of them again from the log. */
+    boolean needsRepairByReplay();
+
     /** Frees the memory. No disk task may be running. */
     @Override
     void close();

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A result file, which may still be waiting to be written. Shard thread only, except for {@link #setFailedRead}. */
 public final class ResultFile {
+    /** A file counts as damaged after this many successive read errors, or after one wrong checksum. */
+    private static final int MAX_READ_ERROR_COUNT = 10;
+
     private final SharedFile file;
     private @Nullable ResultFileDescriptor descriptor;
     /** The latest filter to which all of this file's keys were added. */
@@ -15,6 +18,10 @@ public final class ResultFile {
     private List<ResultSelector> appliedSelectors = List.of();
 
     private volatile boolean hasFailedRead;
+
+    // The findings of ResultFileVerifier since it last found this file intact.
+    private int readErrorCount;
+    private boolean hasWrongChecksum;
 
     /** descriptor is null if the file is not written yet. */
     public ResultFile(SharedFile file, @Nullable ResultFileDescriptor descriptor) {
@@ -39,12 +46,30 @@ public final class ResultFile {
     }
 
     /** Returns whether a read has failed since {@link ResultFileVerifier} last found this file intact. */
-    boolean hasFailedRead() {
+    public boolean hasFailedRead() {
         return hasFailedRead;
     }
 
     public void setFailedRead(boolean hasFailedRead) {
         this.hasFailedRead = hasFailedRead;
+    }
+
+    public int getReadErrorCount() {
+        return readErrorCount;
+    }
+
+    public boolean hasWrongChecksum() {
+        return hasWrongChecksum;
+    }
+
+    public boolean isDamaged() {
+        return hasWrongChecksum || readErrorCount >= MAX_READ_ERROR_COUNT;
+    }
+
+    void recordVerification(ResultFileVerifier.Outcome outcome) {
+        hasFailedRead = outcome != ResultFileVerifier.Outcome.INTACT;
+        hasWrongChecksum = outcome == ResultFileVerifier.Outcome.DAMAGED;
+        readErrorCount = hasFailedRead ? readErrorCount + 1 : 0;
     }
 
     boolean isInFilter(@Nullable KeyFilter currentFilter) {

@@ -6,34 +6,25 @@ import io.hotshard.storage.disk.UnreadableFileException;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.VerifyingReader;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Rereads the result files whose reads have failed, one at a time, to tell damage from a temporary fault. Shard thread only. */
 public final class ResultFileVerifier {
-    /** A file counts as damaged after this many successive read errors, or after one wrong checksum. */
-    private static final int MAX_READ_ERROR_COUNT = 10;
-
     private static final int READ_BYTES = 256 * 1024;
 
-    private enum Outcome {
+    enum Outcome {
         INTACT,
         UNREADABLE,
         DAMAGED
     }
 
     private final Disk disk;
-    private @Nullable ResultFile failedFile;
-    private int readErrorCount;
+    private int verificationCount;
     private boolean isReading;
 
     public ResultFileVerifier(Disk disk) {
         this.disk = disk;
-    }
-
-    /** Returns the file that the last verification has found damaged, or null. */
-    public @Nullable ResultFile findDamagedFile() {
-        return readErrorCount >= MAX_READ_ERROR_COUNT ? failedFile : null;
     }
 
     /** Starts a verification unless one is running. The store must hold a reference to each of files. */
@@ -41,27 +32,22 @@ public final class ResultFileVerifier {
         if (isReading) {
             return;
         }
-        ResultFile file = files.filter(ResultFile::hasFailedRead)
-                .reduce((first, next) -> next == failedFile ? next : first)
-                .orElse(null);
-        if (file != failedFile) {
-            failedFile = file;
-            readErrorCount = 0;
-        }
-        if (file == null) {
+        List<ResultFile> failedFiles =
+                files.filter(ResultFile::hasFailedRead).distinct().toList();
+        if (failedFiles.isEmpty()) {
             return;
         }
+        // Damaged files are reread in turn, since even a long fault can end.
+        ResultFile file = failedFiles.stream()
+                .filter(candidate -> !candidate.isDamaged())
+                .findFirst()
+                .orElse(failedFiles.get(Math.floorMod(verificationCount++, failedFiles.size())));
         isReading = true;
         VerifyingReader reader = new VerifyingReader(
                 file.getFile().getName(), file.getDescriptor().digest());
         disk.submit(Disk.Queue.BACKGROUND, fileSystem -> readFile(fileSystem, reader), outcome -> {
             isReading = false;
-            file.setFailedRead(outcome != Outcome.INTACT);
-            readErrorCount = switch (outcome) {
-                case INTACT -> 0;
-                case UNREADABLE -> readErrorCount + 1;
-                case DAMAGED -> MAX_READ_ERROR_COUNT;
-            };
+            file.recordVerification(outcome);
         });
     }
 

@@ -310,9 +310,10 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         ignoredIndex = logIndex;
     }
 
-    /** Returns the files whose results are no longer in memory. The caller owns no reference. */
-    public List<ResultFile> getEvictedFiles() {
-        return evictedResults.getFiles();
+    /** Returns the files of the evicted and sealed generations. The caller owns no reference. */
+    public Stream<ResultFile> streamFiles() {
+        return Stream.concat(
+                evictedResults.getFiles().stream(), sealedGenerations.stream().map(SealedGeneration::file));
     }
 
     /** Returns about how many bytes of result files a snapshot would have to wait for. */

@@ -1,0 +1,19 @@
+# A checkpoint listed a damaged result file, and replaced the intact log
+
+**Found by** a model's second independent test of damaged disks. It was a regression of [the repair through a rebuild permit](bad-sector-never-repaired.md).
+
+**How it showed.** A retry read a damaged result file. After the next checkpoint and a restart, a sole replica had lost all rows, and a shard of cluster version 2 needed `recover`.
+
+**Cause.** Damage no longer reopened the replica, these replicas get no permit, and checkpoints ignored the damage.
+
+**Fix.**
+
+- No checkpoint starts or is published while it would newly list a file whose read has failed.
+- If no listed file has failed, a wrong checksum or 60 read errors reopen the replica. Its replay writes the results again.
+- Before cluster version 3, a follower with a wrong checksum in any result file reopens without a permit, as in release 0.4.0.
+
+**Cost.** As in release 0.4.0, such a reopening stops a shard that already lacks another replica. The log grows while checkpoints wait.
+
+**Open.** A listed file stays unreported if no rebuild is possible. If an unlisted one fails too, that replica takes no more checkpoints.
+
+**Tests.** `ResultFileRepairTest`, and `sole-replica-keeps-damaged-result-file` and `damaged-result-file-stays-before-finalize` in `reproductions/found/sectors`.
