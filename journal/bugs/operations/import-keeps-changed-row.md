@@ -12,3 +12,7 @@
 **Cost.** None.
 
 **Tests.** `ImportAfterRollbackTest.replacesARowThatOnlyTheRunningConstructorMakesEqual` and `appliesEachPolicyToARowForWhichTheConstructorThrowsAnError`.
+
+**A second route**, found by a model's independent test of this fix: a file of an earlier version was compared through the running constructor too, so `replace` kept `ALICE` for `Alice`.
+Release 0.4.0 does the same. `replace` now stores such a value, which can count a row as replaced that the running version reads as unchanged.
+The test is `ImportAfterDeployTest.replacesRowsThatOnlyTheRunningConstructorMakesEqual`.

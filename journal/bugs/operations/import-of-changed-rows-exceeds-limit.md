@@ -11,3 +11,7 @@
 **Cost.** Such an import needs more calls.
 
 **Test.** `ImportAfterRollbackTest.defersRowsOnceManyWithNestedColumnsHaveDiffered`.
+
+**A second route**, found by a model's independent test of this fix: rows that precede their nested `@Since` fields have no bytes for them, but get a node for each field of each element.
+The bound now multiplies the compared bytes by the number of nested columns, so such an import takes that many times more calls.
+The test is `ImportAfterDeployTest.defersRowsByTheNumberOfColumnsThatTheyLack`.

@@ -18,6 +18,8 @@ public final class ValueVersions {
     /** The running version and those with more columns, in the order of their column counts. */
     private final List<ValueSchema> schemas;
 
+    private final int nestedColumnCount;
+
     public ValueVersions(Table<?> table, List<Schema> history) {
         int runningColumnCount = countColumns(ValueSchema.describeRowValue(table.getRowType()));
         hasOriginalKeys = table.getKeyLayout().hasOriginals();
@@ -27,6 +29,8 @@ public final class ValueVersions {
                 .filter(schema -> countColumns(schema) >= runningColumnCount)
                 .sorted(Comparator.comparingInt(ValueVersions::countColumns))
                 .toList();
+        nestedColumnCount =
+                countColumns(getWidestSchema()) - getWidestSchema().children().size();
     }
 
     /** Returns whether two values of one row have equal fields. A missing field equals its default. */
@@ -61,9 +65,9 @@ public final class ValueVersions {
         return value;
     }
 
-    /** Returns whether a version has a nested {@link io.hotshard.api.Since} component. */
-    public boolean hasNestedColumns() {
-        return getWidestSchema().layout() != null;
+    /** Returns the number of nested {@link io.hotshard.api.Since} components in the version that has most columns. */
+    public int getNestedColumnCount() {
+        return nestedColumnCount;
     }
 
     /** Returns whether value has a column that the running version lacks. */

@@ -39,7 +39,7 @@ final class RowImporter {
     /** Null until a row differs from the stored one. */
     private @Nullable ValueVersions versions;
 
-    private int comparedBytes;
+    private long comparedBytes;
     private int insertedCount;
     private int replacedCount;
     private int identicalCount;
@@ -96,9 +96,8 @@ final class RowImporter {
             identicalCount++;
             return null;
         }
-        if (getVersions().hasNestedColumns()) {
-            comparedBytes += fileValue.length + storedValue.length;
-        }
+        // A column that a value lacks has no bytes, but still gets a node for each list element.
+        comparedBytes += (long) getVersions().getNestedColumnCount() * (fileValue.length + storedValue.length);
         // Like a put, an import keeps the fields of a later version.
         byte[] newValue = getVersions().appendLaterColumns(fileValue, storedValue);
         if (getVersions().haveEqualFields(newValue, storedValue)
@@ -129,8 +128,10 @@ final class RowImporter {
             if (!Arrays.equals(exportedValue, storedValue) && getVersions().haveEqualFields(newValue, exportedValue)) {
                 return true;
             }
-            // An earlier version's value lacks the appended fields, which the constructor can fill in.
-            return newValue.length < exportedValue.length
+            // An earlier version's value lacks the appended fields, which the constructor can fill in. That version can
+            // distinguish values that the constructor makes equal, so a replacement stores them.
+            return batch.onConflict() != ConflictPolicy.REPLACE
+                    && newValue.length < exportedValue.length
                     && Arrays.equals(
                             reencodeValue(table.getRowCodec(), partitionId, firstKey, secondKey, newValue),
                             exportedValue);
