@@ -15,8 +15,34 @@ import org.jspecify.annotations.Nullable;
 public abstract class AbstractTransactionContext implements TransactionContext {
     private final EncodedKey encodedKey = new EncodedKey();
 
+    /** Null between executions. Another thread can read a stale value, but never itself. */
+    private @Nullable Thread executingThread;
+    /** False in a test double, which any thread can use. */
+    private boolean isThreadConfined;
+
+    /** Permits accesses only on the current thread, until {@link #refuseAccesses}. */
+    protected final void confineToCurrentThread() {
+        executingThread = Thread.currentThread();
+        isThreadConfined = true;
+    }
+
+    protected final void refuseAccesses() {
+        executingThread = null;
+    }
+
     /** Precedes each access, and throws IllegalStateException if the current thread must not use this context. */
-    protected void checkCallingThread() {}
+    @SuppressWarnings("ReferenceEquality")
+    protected final void checkCallingThread() {
+        if (executingThread != Thread.currentThread() && isThreadConfined) {
+            throw createThreadError();
+        }
+    }
+
+    private static IllegalStateException createThreadError() {
+        return new IllegalStateException(
+                "a function's context is valid only during its call and on its thread, but thread "
+                        + Thread.currentThread() + " has used it otherwise");
+    }
 
     /** Accesses a row like {@link #getRow}, but returns its encoded value. Its columns can be older than the row's. */
     protected abstract @Nullable ByteReader readEncodedRow(

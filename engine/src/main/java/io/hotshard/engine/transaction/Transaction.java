@@ -48,8 +48,6 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     private @Nullable Catalog catalog;
     private @Nullable TransactionCall call;
-    /** Null between executions. Another thread can read a stale value, but never itself. */
-    private @Nullable Thread executingThread;
 
     private long homeHash;
     private boolean readOnly;
@@ -89,7 +87,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             rowCache.clear();
         }
         call = newCall;
-        executingThread = Thread.currentThread();
+        confineToCurrentThread();
         if (!newCall.keepsTransactionId) {
             newCall.transactionId = 0;
         }
@@ -109,21 +107,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
 
     /** Refuses the application's accesses until the next {@link #begin}. The writes stay. */
     void endExecution() {
-        executingThread = null;
-    }
-
-    @Override
-    @SuppressWarnings("ReferenceEquality")
-    protected void checkCallingThread() {
-        if (executingThread != Thread.currentThread()) {
-            throw createThreadError();
-        }
-    }
-
-    private static IllegalStateException createThreadError() {
-        return new IllegalStateException(
-                "a function's context is valid only during its call and on its thread, but thread "
-                        + Thread.currentThread() + " has used it otherwise");
+        refuseAccesses();
     }
 
     /** Shows a future time to the functions that execution runs. The caller must discard their writes and results. */

@@ -42,7 +42,12 @@ final class RunawayFunctionTest {
                 .addFunction("catchLimit", WRITE + "try { while (true) {} } catch (Throwable e) {}")
                 .addFunction("recurse", WRITE + "recurse(-1, 1);")
                 .addFunction("allocate", WRITE + "List<int[]> l = new ArrayList<>(); while (true) l.add(new int[999]);")
-                .addFunction("exhaustHeap", WRITE + "Collections.nCopies(Integer.MAX_VALUE - 8, id).toArray();")
+                .addFunction("copyTooMuch", WRITE + "Collections.nCopies(Integer.MAX_VALUE - 8, id).toArray();")
+                // No check precedes the allocation in AbstractCollection.toArray, so the JVM refuses it.
+                .addFunction(
+                        "exhaustHeap",
+                        WRITE + "new AbstractCollection<Long>() { public int size() { return Integer.MAX_VALUE - 8; }"
+                                + " public Iterator<Long> iterator() { return Collections.emptyIterator(); } }.toArray();")
                 .addFunction(
                         "writeTooMuch",
                         WRITE + "for (long n = 0; n < 999; n++) context.put(COUNTERS, new Counter(n, 1, Color.RED));");
@@ -72,6 +77,7 @@ final class RunawayFunctionTest {
         "catchLimit, FUNCTION_FAILED, CPU time",
         "recurse, FUNCTION_FAILED, StackOverflowError",
         "allocate, FUNCTION_FAILED, the execution",
+        "copyTooMuch, FUNCTION_FAILED, allocated more than",
         "exhaustHeap, FUNCTION_FAILED, OutOfMemoryError",
         "writeTooMuch, TOO_LARGE, lendable"
     })
