@@ -73,7 +73,7 @@ Other changes need no version, because 0.4.0 ignores them or never gets them:
 - A shard's directory has the empty file `reached-time-MS`, and an archive the markers `spare-periods/*`.
 - The version of a setting can skip ahead.
 - A jar that is retained for `byte[]` homes is listed twice in `legacyVersions`, and a follower's status has `lagBounded`.
-- An unproven abandonment has `initialIncarnations=[0]`, and an archive's stream the trailing field `firstTerm`.
+- An unproven abandonment has `initialIncarnations=[0]`, and an archive's stream the trailing fields `firstTerm` and `loanPeriods`.
 - A legacy lookup can have the flag `LOOKUP`, and Kafka's offsets two further fields.
 
 The simulator gives each node a version that travels with its frames. Every fourth seed starts at version 1 or 2.
