@@ -214,13 +214,17 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
 - [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
 - [Continuing a restore that release 0.4.0 began skipped rows and results](bugs/backup/continued-restore-skips-data.md)
+- [Copies from before a recovery stalled the archive and the change feed](bugs/backup/copies-before-recovery-stall-readers.md)
 - [A cut lacked a pause that began and ended while the worker was down](bugs/backup/cut-omits-pause-during-downtime.md)
 - [One damaged S3 object failed every restore](bugs/backup/damaged-s3-object-blocks-restores.md)
 - [A deposed leader ended the change feed with `HISTORY_LOST`](bugs/backup/deposed-leader-reports-lost-history.md)
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
 - [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
 - [The manual's `isolate` before a restore was refused](bugs/backup/isolate-before-restore.md)
+- [The archive listed times that needed a stopped borrower of another slice](bugs/backup/listed-time-needs-stopped-borrower.md)
 - [An outdated directory ended an abandonment](bugs/backup/outdated-directory-ends-abandonment.md)
+- [A brief read fault made a worker prune the last restorable time](bugs/backup/read-fault-prunes-last-time.md)
+- [An archive accepted a recreated cluster after a recovery of shard 0](bugs/backup/recovered-shard-hides-recreated-cluster.md)
 - [A backup did not restore into a cluster with the same options](bugs/backup/restore-exceeds-shard-memory.md)
 - [A backup did not fit an equal cluster whose replicas were placed differently](bugs/backup/restore-ignores-placement.md)
 - [The restore of a cut needed memory for deleted rows](bugs/backup/restore-loads-deleted-rows.md)
@@ -235,6 +239,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A sliced restore left a new shard unavailable](bugs/backup/sliced-restore-leaves-shard-loading.md)
 - [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
 - [A worker that could not reach one shard kept its standby waiting](bugs/backup/stalled-archive-worker-blocks-standby.md)
+- [A standby deleted a base that the active worker then recorded](bugs/backup/standby-deletes-pending-base.md)
 - [A worker and its standby kept discarding each other's first bases](bugs/backup/standby-discards-first-bases.md)
 - [One stopped slice made the other workers empty the archive](bugs/backup/stopped-slice-empties-archive.md)
 - [Suspicions about backups and the archive](bugs/backup/suspicions-about-cuts.md)
@@ -321,6 +326,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 ### Deploy
 
+- [The allocation checks failed valid calls, and missed two others](bugs/deploy/allocation-checks-fail-valid-calls.md)
 - [The crash of a node with a new `application.jar` stopped all writes](bugs/deploy/announced-jar-stops-writes.md)
 - [A home selector that is an anonymous class counts as computed](bugs/deploy/anonymous-selector-is-computed.md)
 - [After a rollback, an element got the appended field of another](bugs/deploy/appended-field-of-another-element.md)
@@ -332,6 +338,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The limits of a call broke a class initializer](bugs/deploy/call-limits-break-class-initializer.md)
 - [Cheap operations on long texts were refused](bugs/deploy/cheap-operations-are-refused.md)
 - [A record with a component named like its codec failed to load](bugs/deploy/codec-name-collision.md)
+- [A stored jar with a concurrent initializer did not load](bugs/deploy/concurrent-initializer-stops-loading.md)
 - [`deploy` refused a valid jar, and a repeated `restore` left HTTP on the wrong application](bugs/deploy/deploy-refuses-valid-jar.md)
 - [`deploy` succeeded while a shard ran the replaced code](bugs/deploy/deploy-succeeds-before-shards-switch.md)
 - [An ended quarantine applied again after the next deploy](bugs/deploy/ended-quarantine-returns.md)
@@ -368,11 +375,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The retry of an applied request was refused on some nodes](bugs/deploy/retry-refused-after-deploy.md)
 - [The retry of a request at the size limit got TOO_LARGE after a deploy](bugs/deploy/retry-too-large-after-deploy.md)
 - [A second start trusted a jar that the first had not](bugs/deploy/second-start-trusts-jar.md)
+- [Sequential fork/join tasks deadlocked](bugs/deploy/sequential-tasks-deadlock.md)
 - [The jar of an interrupted deploy stayed for ever](bugs/deploy/staged-jars-never-deleted.md)
 - [`status` omitted an interrupted deploy](bugs/deploy/status-omits-interrupted-deploy.md)
 - [One caller's timeouts refused a function for all callers](bugs/deploy/timeouts-refuse-other-partitions.md)
 - [A node with an unloadable `application.jar` exited with 1 instead of 78](bugs/deploy/unloadable-jar-exits-with-1.md)
 - [For a minute after the upgrade, each write reloads earlier jars](bugs/deploy/upgrade-reloads-versions.md)
+- [Calls that time out by waiting starve the function's cheap calls](bugs/deploy/waiting-trials-starve-cheap-calls.md)
 - [After a rollback to the bundled application, a restart deployed the withdrawn jar](bugs/deploy/withdrawn-jar-returns-after-restart.md)
 
 ### Feed
@@ -599,6 +608,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)
 - [`recover` named no half-applied transaction after a change of leader](bugs/recovery/recover-omits-half-applied-shards.md)
 - [`recover` overwrote a replica that was still loading](bugs/recovery/recover-overwrites-loading-replica.md)
+- [`recover` skipped a stopped shard that had a demoted replica](bugs/recovery/recover-skips-shard-with-demoted-replica.md)
 - [A partition could not be isolated again after a refused `--undo`](bugs/recovery/refused-undo-cannot-be-revoked.md)
 - [Copies of removed nodes served a second history without a report](bugs/recovery/removed-copies-unreported.md)
 - [A running replica without files blocked the election and `recover`](bugs/recovery/removed-files-block-recovery.md)

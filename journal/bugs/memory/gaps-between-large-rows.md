@@ -24,3 +24,7 @@ in a slab, from 31 to 12, so a full slab has no unused tail. A second `SlabPool`
 Not counting it could instead exceed the machine. Slabs of 512 KiB would halve the rounding, but a replica's partly used ones could then take 19 MiB instead of 5.
 
 **Tests.** `FreedRowMemoryTest`, whose case of 8,292 bytes fails without the fix, and `RowCompactorTest`. The cases of the C allocator's trim now use 21,825 bytes.
+
+**The cost on an upgrade.** A model's independent test filled a node of 0.4.0 to 94.5% with rows of 16 KiB. After the upgrade they took 100.6%, and insertions got `OVERLOADED`; rows of 20,170 bytes went from 98.9% to 107%.
+No row was lost. The fix stays, because the former gaps took up to half as much again without being counted, which can end a node. Larger slabs would round less, but each of their size classes keeps a partly used one.
+The script is `reproductions/found/row-store/upgrade-fills-shard-with-16-kib-rows`.
