@@ -250,8 +250,10 @@ final class ReportBuilder {
                         && followers.stream().allMatch(ReportBuilder::isReady),
                 ranges,
                 refusal != null && refusal.isOrdered() ? refusal.range() : null,
-                streamReferencedShardIds(status, rangeStatus, state)
-                        .filter(shardId -> isSpare(state.findShard(shardId)))
+                Stream.concat(
+                                Stream.of(LeaderReport.COMMITTED_STATE_MARKER),
+                                streamReferencedShardIds(status, rangeStatus, state)
+                                        .filter(shardId -> isSpare(state.findShard(shardId))))
                         .toList(),
                 load);
     }

@@ -29,13 +29,10 @@ final class SpareShardPolicy implements Policy {
     }
 
     private static boolean blocksRemoval(ClusterView view, ClusterState state, ShardRecord shard) {
-        return shard.isSpare()
-                && view.findLeader(shard.shardId()) == null
-                && shard.replicas().getNodeIds().stream()
-                        .anyMatch(nodeId -> !state.getNode(nodeId).isActive());
+        return shard.isSpareOnLeavingNode(state) && view.findLeader(shard.shardId()) == null;
     }
 
-    /** Returns whether other leaders own all hashes, and none has a loan or a move with spareShardId. */
+    /** Returns whether other leaders have committed that they own all hashes, and none has a loan or a move with spareShardId. */
     static boolean isUnusedByOtherShards(ClusterView view, ClusterState state, int spareShardId) {
         if (!view.isVersionKnown(state.getShardVersion(spareShardId))) {
             return false;
@@ -46,7 +43,7 @@ final class SpareShardPolicy implements Policy {
             if (leader == null) {
                 continue;
             }
-            if (leader.referencedSpareShardIds().contains(spareShardId)) {
+            if (!leader.hasCommittedState() || leader.referencedSpareShardIds().contains(spareShardId)) {
                 return false;
             }
             for (ShardRange range : leader.ownedRanges()) {

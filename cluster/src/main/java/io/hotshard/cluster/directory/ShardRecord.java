@@ -71,6 +71,13 @@ public record ShardRecord(
         return dedicated && !hasIsolation() && ranges.isEmpty();
     }
 
+    /** Returns whether the controller will abandon the shard if it has no leader. */
+    public boolean isSpareOnLeavingNode(ClusterState state) {
+        return isSpare()
+                && replicas.getNodeIds().stream()
+                        .anyMatch(nodeId -> !state.getNode(nodeId).isActive());
+    }
+
     public boolean hasOperation() {
         return !replicas.isStable() || outgoingMove != null;
     }

@@ -35,6 +35,7 @@ final class PolicyModel {
     static final long NODE_MEMORY_BYTES = 6L << 30;
 
     final Set<Integer> deadNodeIds = new HashSet<>();
+    final Set<Integer> previousReleaseNodeIds = new HashSet<>();
     final Map<Integer, Integer> busyPercents = new HashMap<>();
     final Map<Integer, Integer> cpuSpeeds = new HashMap<>();
     final Map<Integer, Long> usableDiskBytesByNodeId = new HashMap<>();
@@ -212,7 +213,7 @@ final class PolicyModel {
                         && shard.replicas().arbiterNodeIds().isEmpty(),
                 ranges.getRangesOfShard(shard.shardId()),
                 refusesMoves ? shard.outgoingMove() : null,
-                List.of(),
+                previousReleaseNodeIds.contains(nodeId) ? List.of() : List.of(LeaderReport.COMMITTED_STATE_MARKER),
                 load));
     }
 }
