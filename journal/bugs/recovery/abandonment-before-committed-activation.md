@@ -26,7 +26,7 @@ After an unproven abandonment, a replica keeps its files if it owns a range, has
 Keeping every replica that owns a range was rejected: one that had only missed the range's departure would stay for ever.
 
 ## Cost
-The directory learns of a move one commit later. An outdated replica stays after an unproven abandonment. The mark uses a field that release 0.4.0 reads and ignores.
+The directory learns of a move one commit later. An outdated replica [can stay](kept-replica-retains-deleted-rows.md) after an unproven abandonment. The mark uses a field that release 0.4.0 reads and ignores.
 
 ## Tests
 `SpareShardRemovalTest`: `keepsSourceUntilTheActivationHasCommitted`, `keepsSpareShardWhileAnOwnerCommitsNothing` and `keepsReplicaWhoseRangeArrivedAfterTheCopiesOfAllOtherNodes`.

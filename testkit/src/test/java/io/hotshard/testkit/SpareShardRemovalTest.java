@@ -286,6 +286,27 @@ final class SpareShardRemovalTest extends SpareShardFixture {
         assertEquals(0, host.getFiles().getUsedBytes());
     }
 
+    @Test
+    void deletesOutdatedReplicaAfterRestartOfAllDirectoryVoters() {
+        int shardId = isolateOnReservedNodes();
+        test.waitUntilSettled();
+        test.getNode(5).crashProcess(false);
+        runCommand(new Command.EndIsolation(PARTITION));
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
+        List.of(0, 1, 2, 4).forEach(nodeId -> test.getNode(nodeId).crashProcess(false));
+        List.of(0, 1, 2).forEach(nodeId -> test.getNode(nodeId).startProcess());
+        test.events.runFor(RECOVERY_DURATION_MS);
+        removeStoppedNodes(List.of(4));
+        requireState(test.getState().getShard(shardId).getDataNodeIds().isEmpty(), "the spare shard was not abandoned");
+        requireState(!test.getState().getShard(shardId).replicas().isAbandonedAsUnused(), "the abandonment is proven");
+        ReplicaHost host = test.getNode(5).getHost(shardId);
+
+        test.getNode(5).startProcess();
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        assertEquals(0, host.getFiles().getUsedBytes());
+    }
+
     private DirectCall sendIncrement(int shardId, CounterApplication.Command command) {
         return new DirectCall(
                         test.cluster,

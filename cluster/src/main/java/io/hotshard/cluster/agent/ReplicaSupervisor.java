@@ -9,7 +9,6 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
-import io.hotshard.protocol.ClusterVersions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +41,9 @@ final class ReplicaSupervisor {
 
     /** The tombstones whose storage has failed. Each can be on disk, so its replica must not reopen. */
     private final Map<Integer, Marker> unstoredTombstonesByShardId = new HashMap<>();
+
+    /** The abandoned shards whose last use that this node knows of has ended in the directory's history. */
+    private final Set<Integer> vacatedShardIds = new HashSet<>();
 
     private ClusterState state = ClusterState.EMPTY;
     private final SortedMap<Integer, MarkerKind> assignedKindsByShardId = new TreeMap<>();
@@ -95,6 +97,9 @@ final class ReplicaSupervisor {
     }
 
     void applyState(ClusterState newState) {
+        getStoredShardIds().stream()
+                .filter(shardId -> hasEndedKnownUse(newState, shardId))
+                .forEach(vacatedShardIds::add);
         state = newState;
         assignedKindsByShardId.clear();
         for (ShardRecord shard : state.getShardsWithMember(nodeId)) {
@@ -105,6 +110,19 @@ final class ReplicaSupervisor {
                 .keySet()
                 .removeIf(shardId -> assignedKindsByShardId.get(shardId) == MarkerKind.REPLICA);
         reconcileReplicas();
+    }
+
+    /**
+     * Nodes that were restored from copies can have lost a use of the shard. They have not lost this node's last one if
+     * their record of the spare shard descends from its record, because other shards had then committed its ranges.
+     */
+    private boolean hasEndedKnownUse(ClusterState newState, int shardId) {
+        ShardRecord knownShard = state.findShard(shardId);
+        ShardRecord newShard = newState.findShard(shardId);
+        return knownShard != null
+                && !knownShard.isSpare()
+                && newShard != null
+                && newShard.replicas().isAbandonedAsUnusedAfter(state.getVersion());
     }
 
     void handleRemovalQuery(int senderNodeId, RemovalQuery query) {
@@ -162,11 +180,10 @@ final class ReplicaSupervisor {
         }
     }
 
-    /** A leader of release 0.4.0 also reports uncommitted ranges, which prove nothing. */
     private boolean isProvenUnused(@Nullable ShardRecord shard) {
         return shard != null
-                && shard.replicas().isAbandonedAsUnused()
-                && host.getClusterVersion() >= ClusterVersions.V3;
+                && (shard.replicas().isAbandonedAsUnused()
+                        || (shard.getDataNodeIds().isEmpty() && vacatedShardIds.contains(shard.shardId())));
     }
 
     private boolean isAssigned(Marker marker) {
@@ -222,6 +239,7 @@ final class ReplicaSupervisor {
         busyShardIds.add(shardId);
         openShardIds.remove(shardId);
         removalCheckersByShardId.remove(shardId);
+        vacatedShardIds.remove(shardId);
         host.closeReplica(shardId, () -> host.executeTask(() -> storeTombstone(marker, tombstone)));
     }
 

@@ -23,7 +23,9 @@ final class SpareShardPolicy implements Policy {
             if (unusedTimes.observeCondition(shard.shardId(), canAbandon, view.getTimeMs())
                     >= view.getOptions().repairDelayMs()) {
                 // Nodes that were restored from copies do not know of a later use of the shard.
-                plan.putShard(shard.withReplicas(shard.replicas().abandonSpareShard(!view.isPossiblyRestored())));
+                plan.putShard(shard.withReplicas(shard.replicas()
+                        .abandonSpareShard(
+                                !view.isPossiblyRestored(), plan.getState().getShardVersion(shard.shardId()))));
             }
         }
     }

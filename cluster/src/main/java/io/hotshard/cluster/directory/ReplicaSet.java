@@ -40,8 +40,10 @@ public record ReplicaSet(
     static final Comparator<ReplicaSet> CHANGE_ORDER =
             Comparator.comparingLong(ReplicaSet::version).thenComparing(ReplicaSet::isInitialized);
 
-    /** Takes the place of initialIncarnations, because release 0.4.0 must be able to read the record. */
-    private static final List<Long> UNPROVEN_ABANDONMENT = List.of(0L);
+    /** These take the place of initialIncarnations, because release 0.4.0 must be able to read the record. */
+    private static final long UNPROVEN_ABANDONMENT = 0;
+
+    private static final long PROVEN_ABANDONMENT = 1;
 
     public static ReplicaSet createStable(List<Integer> dataNodeIds) {
         return new ReplicaSet(0, Phase.STABLE, dataNodeIds, List.of(), List.of(), List.of(), List.of(), List.of());
@@ -57,18 +59,31 @@ public record ReplicaSet(
     }
 
     /**
-     * Returns whether the shard was abandoned after the other shards had proved to own all hashes, which only
-     * SpareShardPolicy does by a change of replicas. A shard whose creation was abandoned has version 0.
+     * Returns whether the shard was abandoned after the other shards had proved to own all hashes. An abandonment of a
+     * creation, or by release 0.4.0, has no such proof.
      */
     public boolean isAbandonedAsUnused() {
-        return dataNodeIds.isEmpty() && isStable() && version > 0 && !initialIncarnations.equals(UNPROVEN_ABANDONMENT);
+        return dataNodeIds.isEmpty() && initialIncarnations.equals(List.of(PROVEN_ABANDONMENT));
     }
 
-    /** Returns the next set, which has no replicas. Unless isProvenUnused, a replica that has a range keeps its files. */
-    public ReplicaSet abandonSpareShard(boolean isProvenUnused) {
-        List<Long> incarnations = isProvenUnused ? List.of() : UNPROVEN_ABANDONMENT;
+    /** Returns whether the shard was abandoned as a spare whose record descends from that of directoryVersion. */
+    public boolean isAbandonedAsUnusedAfter(long directoryVersion) {
+        if (!dataNodeIds.isEmpty() || initialIncarnations.size() != 2) {
+            return false;
+        }
+        long spareVersion = initialIncarnations.getLast();
+        return spareVersion > directoryVersion && Versions.areInSameEpoch(spareVersion, directoryVersion);
+    }
+
+    /**
+     * Returns the next set, which has no replicas. Unless isProvenUnused, a replica that has a range keeps its files.
+     * spareVersion is the directory version of the shard's last record.
+     */
+    public ReplicaSet abandonSpareShard(boolean isProvenUnused, long spareVersion) {
+        List<Long> evidence =
+                isProvenUnused ? List.of(PROVEN_ABANDONMENT) : List.of(UNPROVEN_ABANDONMENT, spareVersion);
         return new ReplicaSet(
-                version + 1, Phase.STABLE, List.of(), List.of(), incarnations, List.of(), List.of(), List.of());
+                version + 1, Phase.STABLE, List.of(), List.of(), evidence, List.of(), List.of(), List.of());
     }
 
     private boolean isInitialized() {

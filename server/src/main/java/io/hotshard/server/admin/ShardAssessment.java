@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardAssessment {
     private final int shardId;
     private final boolean isBeingCreated;
+    private final boolean isProvenUnused;
     private final Map<Integer, NodeStatus> reportsByNodeId;
     private final @Nullable ShardStatus leader;
     private final List<ReplicaSummary> replicas;
@@ -48,6 +49,7 @@ final class ShardAssessment {
         this.isBeingCreated = shard.replicas().phase() == ReplicaSet.Phase.INITIAL
                 && !shard.isDirectory()
                 && shard.ranges().isEmpty();
+        this.isProvenUnused = shard.replicas().isAbandonedAsUnused();
         this.reportsByNodeId = reportsByNodeId;
         this.voterSets = ReplicaSurvey.findVoterSets(shard.replicas(), this::findReplicaReport);
         ReplicaSurvey survey = ReplicaSurvey.createSurvey(
@@ -119,8 +121,7 @@ final class ShardAssessment {
     /** wallTimeMs is the surveyor's clock, which stands in for those of the clients. */
     ShardSummary createSummary(long wallTimeMs) {
         if (replicas.isEmpty()) {
-            // Its creation was abandoned, and it never held anything.
-            return new ShardSummary(shardId, Health.HEALTHY, null, 0, 0, 0, replicas, voterSets, List.of(), null);
+            return summarizeAbandonedShard();
         }
         if (leader == null && isBeingCreated) {
             String problem = "being created; it holds no data, and is abandoned if it elects no leader";
@@ -134,6 +135,24 @@ final class ShardAssessment {
                                 + " if this lasts, the directory has lost a deploy, so run 'hotshard deploy',"
                                 + " or a pause or resume, so repeat that 'hotshard function' command")
                 : summary;
+    }
+
+    private ShardSummary summarizeAbandonedShard() {
+        ShardSummary summary =
+                new ShardSummary(shardId, Health.HEALTHY, null, 0, 0, 0, replicas, voterSets, List.of(), null);
+        List<Integer> nodeIds = reportsByNodeId.values().stream()
+                .filter(report -> report.findShard(shardId).isPresent()
+                        || report.findClosedReason(shardId).isPresent())
+                .map(NodeStatus::nodeId)
+                .sorted()
+                .toList();
+        return isProvenUnused || nodeIds.isEmpty()
+                ? summary
+                : summary.withProblem(
+                        Health.WARNING,
+                        "abandoned, but nodes " + nodeIds
+                                + " keep replicas that may hold rows which no other shard has;"
+                                + " if this lasts, stop each node, and move or delete its directory shard-" + shardId);
     }
 
     /** Returns whether a majority of the replicas is open, and none of the open ones may execute its application. */

@@ -8,10 +8,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +56,21 @@ final class UnownedRangeTest {
                 Health.HEALTHY,
                 judgeWithoutRange((ranges, range) -> ranges.set("outgoing", range))
                         .health());
+    }
+
+    @Test
+    void reportsKeptReplicaOfAbandonedShard() throws IOException {
+        int shardId = state.getDataShards().size();
+        ShardRecord shard = ShardRecord.createSpare(
+                shardId, ReplicaSet.createStable(List.of(0)).abandonSpareShard(false, 0));
+        state = state.applyDelta(
+                new StateDelta(state.getVersion(), state.getVersion() + 1, List.of(), List.of(shard), List.of()));
+        report.withArray("closedShards").addObject().put("shardId", shardId).put("reason", "loading");
+
+        Verdict verdict = judgeWithoutRange((ranges, range) -> ranges.set("outgoing", range));
+
+        assertEquals(Health.WARNING, verdict.health());
+        assertTrue(verdict.problems().getFirst().contains("nodes [0] keep replicas"), verdict::toString);
     }
 
     private Verdict judgeWithoutRange(BiConsumer<ObjectNode, JsonNode> onRemoved) throws IOException {
