@@ -83,6 +83,8 @@ final class ConnectionPool {
     private @Nullable Directory directory;
     /** The ranges of directory before any redirect. */
     private RangeMap publishedRanges = RangeMap.UNASSIGNED;
+    /** The redirects that {@link #discardRedirects} has removed from directory. */
+    private RangeMap discardedRedirects = RangeMap.UNASSIGNED;
 
     private List<Integer> seedNodeIds;
     private List<Integer> contactNodeIds;
@@ -293,6 +295,7 @@ final class ConnectionPool {
             }
             directory = candidate;
             publishedRanges = candidate.getRangeMap();
+            discardedRedirects = RangeMap.UNASSIGNED;
             updateContactNodes();
             handler.handleDirectory(candidate);
         }
@@ -324,16 +327,25 @@ final class ConnectionPool {
         }
     }
 
-    /** Forgets the redirects to shardId, which does not answer and so cannot correct an outdated one. */
+    /**
+     * Discards the redirects to shardId, which does not answer and so cannot correct an outdated one. It cannot repeat its
+     * own either, so those that were discarded earlier apply again.
+     */
     void discardRedirects(int shardId) {
         Directory current = Objects.requireNonNull(directory);
         RangeMap routes = current.getRangeMap();
-        if (routes.equals(publishedRanges)) {
+        if (routes.equals(publishedRanges) && discardedRedirects.equals(RangeMap.UNASSIGNED)) {
             return;
         }
         List<ShardRange> redirectedRanges = routes.getRangesOfShard(shardId).stream()
                 .filter(range -> !publishedRanges.isAssigned(range))
                 .toList();
+        for (ShardRange redirect : discardedRedirects.getRanges()) {
+            if (redirectedRanges.isEmpty() && redirect.shardId() != Frames.NO_SHARD) {
+                routes = routes.withReassignedRange(shardId, redirect);
+            }
+        }
+        redirectedRanges.forEach(range -> discardedRedirects = discardedRedirects.withRange(range));
         for (ShardRange published : publishedRanges.getRanges()) {
             if (published.overlapsAny(redirectedRanges)) {
                 routes = routes.withReassignedRange(shardId, published);

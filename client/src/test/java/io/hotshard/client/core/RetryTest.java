@@ -5,6 +5,7 @@ import static io.hotshard.client.core.FakeCluster.ONE_WAY_DELAY_NS;
 import static io.hotshard.client.core.FakeCluster.encodeError;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -22,6 +23,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,25 @@ class RetryTest {
         target.advanceMs(FakeCluster.TIMEOUT_MS);
 
         assertNotNull(call.result);
+    }
+
+    @Test
+    void returnsToARedirectIfTheFormerOwnerDoesNotAnswer() {
+        FakeCluster target = startClusterWithFailedShard();
+        target.submitCall(1);
+        target.advanceMs(10);
+        target.attempts.get(0).sendReply(encodeRedirect(1));
+        target.advanceMs(2 * FakeCluster.TIMEOUT_MS);
+        Set<Integer> calledShardIds = new HashSet<>();
+        target.callReceiver = (connection, frame) -> calledShardIds.add(Frames.getShardId(frame));
+        target.submitCall(1);
+        target.advanceMs(2 * FakeCluster.TIMEOUT_MS);
+        assertFalse(calledShardIds.contains(1));
+
+        target.submitCall(1);
+        target.advanceMs(FakeCluster.TIMEOUT_MS / 2);
+
+        assertTrue(calledShardIds.contains(1));
     }
 
     /** Shard 0 has all hashes. Neither the first attempt nor any to shard 1 gets a reply. */
