@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only that seed, whose schedule changes with the code.
+**Test.** `CheckpointSpaceTest.refusesBackupSessionWhileFollowerLoadsCheckpoint`.

@@ -17,11 +17,14 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.SystemFunctions;
 import io.hotshard.api.SystemFunctions.DeletionStep;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.CloseSession;
 import io.hotshard.cluster.backup.BackupMessage.OpenSession;
 import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -245,6 +248,28 @@ final class CheckpointSpaceTest {
         assertEquals(rowCount, follower.findStatus().rowCount());
         leader.openReplica();
         otherFollower.openReplica();
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void refusesBackupSessionWhileFollowerLoadsCheckpoint() {
+        ReplicaHost follower = compactLogWithoutFollower();
+        follower.getFiles().setCapacityBytes(Long.MAX_VALUE);
+        follower.setReadDelayNs(100_000_000);
+        int openCount = follower.getOpenCount();
+        List<BackupMessage> replies = new ArrayList<>();
+        reconnectFollower();
+
+        for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs += 10) {
+            follower.deliverInput(replica -> {
+                replica.receiveBackupRequest(new OpenSession(1), replies::add);
+                replica.receiveBackupRequest(new CloseSession(1), _ -> {});
+            });
+            scenario.cluster.runFor(10);
+        }
+
+        assertEquals(openCount, follower.getOpenCount());
+        assertTrue(replies.stream().anyMatch(BackupMessage.Refusal.class::isInstance));
         scenario.checkConvergence();
     }
 
