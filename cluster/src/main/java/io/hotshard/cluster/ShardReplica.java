@@ -386,6 +386,11 @@ public final class ShardReplica implements AutoCloseable {
         return !canBeLastCopy && replica.checkRemoval(voterNodeIds);
     }
 
+    /** Returns whether a checkpoint is missing or damaged, so that the rows do not show the replica's ranges. */
+    public boolean lacksCheckpoint() {
+        return log.getStartPosition().index() > replica.getAppliedPosition().index();
+    }
+
     /** See {@link Replica#setListedMembers}. */
     public void setListedMembers(List<Integer> nodeIds) {
         replica.setListedMembers(nodeIds);

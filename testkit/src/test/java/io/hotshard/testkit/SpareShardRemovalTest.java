@@ -6,6 +6,7 @@ import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
@@ -18,6 +19,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -232,8 +234,9 @@ final class SpareShardRemovalTest extends SpareShardFixture {
         assertEquals(List.of(), listRemovedNodeIds());
     }
 
-    @Test
-    void keepsReplicaWhoseRangeArrivedAfterTheCopiesOfAllOtherNodes() {
+    @ParameterizedTest(name = "isCheckpointDamaged={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsReplicaWhoseRangeArrivedAfterTheCopiesOfAllOtherNodes(boolean isCheckpointDamaged) throws IOException {
         int shardId = isolateOnReservedNodes();
         endIsolation(shardId);
         Map<Integer, DiskImage> imagesByNodeId = new TreeMap<>();
@@ -242,8 +245,15 @@ final class SpareShardRemovalTest extends SpareShardFixture {
                         imagesByNodeId.put(nodeId, test.getNode(nodeId).copyDisk()));
         requireState(isolatePartition() == shardId, "the spare shard was not reused");
         sendIncrement(shardId, INCREMENT_ISOLATED_COUNTER).awaitCount();
+        ReplicaHost keepingHost = test.getNode(4).getHost(shardId);
+        if (isCheckpointDamaged) {
+            compactLog(keepingHost);
+        }
         test.waitUntilSettled();
         test.cluster.getNodes().forEach(node -> node.crashProcess(false));
+        if (isCheckpointDamaged) {
+            keepingHost.flipBits("checkpoint", 16);
+        }
         imagesByNodeId.forEach((nodeId, image) -> test.getNode(nodeId).restoreDisk(image));
         imagesByNodeId.keySet().forEach(nodeId -> test.getNode(nodeId).startProcess());
         test.events.runFor(RECOVERY_DURATION_MS);
@@ -258,6 +268,17 @@ final class SpareShardRemovalTest extends SpareShardFixture {
         test.events.runFor(RECOVERY_DURATION_MS);
 
         assertNotEquals(0, test.getNode(4).getHost(shardId).getFiles().getUsedBytes());
+        assertNotNull(keepingHost.findReplica());
+        assertEquals(isCheckpointDamaged, keepingHost.findReplica().lacksCheckpoint());
+    }
+
+    private void compactLog(ReplicaHost host) throws IOException {
+        CounterApplication.Command command = new CounterApplication.Command(
+                PARTITION_ID, INCREMENT_ISOLATED_COUNTER.counterIds(), "x".repeat(10_000));
+        for (int callCount = 0; callCount < 500; callCount++) {
+            sendIncrement(host.getShardId(), command).awaitCount();
+        }
+        requireState(host.getFiles().listFiles().contains("checkpoint"), "the replica has no checkpoint");
     }
 
     @ParameterizedTest(name = "canOpen={0}")

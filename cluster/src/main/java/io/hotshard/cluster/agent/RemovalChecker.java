@@ -48,11 +48,14 @@ final class RemovalChecker {
         lastResponseNs = environment.clock().getMonotonicNs();
     }
 
-    /** Makes one attempt. nodeIds are the nodes that the directory lists for the shard. */
-    void checkRemoval(List<Integer> nodeIds) {
+    /**
+     * Makes one attempt. nodeIds are the nodes that the directory lists for the shard. If canBeLastCopy, the replica must
+     * show that it has no range.
+     */
+    void checkRemoval(List<Integer> nodeIds, boolean canBeLastCopy) {
         successorNodeIds = nodeIds;
         host.submitToReplica(shardId, replica -> {
-            boolean removed = replica.checkRemoval(nodeIds);
+            boolean removed = !(canBeLastCopy && replica.lacksCheckpoint()) && replica.checkRemoval(nodeIds);
             host.executeTask(() -> handleReplicaResponse(removed));
         });
         if (pendingQuery != null) {

@@ -194,6 +194,9 @@ final class ReplicaSupervisor {
         int shardId = marker.shardId();
         ShardRecord shard = state.findShard(shardId);
         List<Integer> nodeIds = shard == null ? List.of() : shard.replicas().getNodeIds();
+        // A shard whose creation was abandoned has version 0.
+        boolean canBeLastCopy =
+                nodeIds.isEmpty() && (shard == null || shard.replicas().version() > 0);
         Runnable deletion = () -> {
             if (marker.equals(markersByShardId.get(shardId))
                     && !busyShardIds.contains(shardId)
@@ -206,7 +209,7 @@ final class ReplicaSupervisor {
                         shardId,
                         _ -> new RemovalChecker(
                                 shardId, host, environment, tasks, options.getChildTimeoutMs(), deletion))
-                .checkRemoval(nodeIds);
+                .checkRemoval(nodeIds, canBeLastCopy);
     }
 
     private void createReplica(ShardRecord shard, MarkerKind kind, @Nullable Marker tombstone) {
