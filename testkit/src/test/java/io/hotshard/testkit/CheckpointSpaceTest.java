@@ -255,21 +255,23 @@ final class CheckpointSpaceTest {
     void refusesBackupSessionWhileFollowerLoadsCheckpoint() {
         ReplicaHost follower = compactLogWithoutFollower();
         follower.getFiles().setCapacityBytes(Long.MAX_VALUE);
-        follower.setReadDelayNs(100_000_000);
+        follower.setReadDelayNs(5_000_000);
         int openCount = follower.getOpenCount();
         List<BackupMessage> replies = new ArrayList<>();
         reconnectFollower();
 
-        for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs += 10) {
+        for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs += 2) {
             follower.deliverInput(replica -> {
                 replica.receiveBackupRequest(new OpenSession(1), replies::add);
                 replica.receiveBackupRequest(new CloseSession(1), _ -> {});
             });
-            scenario.cluster.runFor(10);
+            scenario.cluster.runFor(2);
         }
 
         assertEquals(openCount, follower.getOpenCount());
-        assertTrue(replies.stream().anyMatch(BackupMessage.Refusal.class::isInstance));
+        assertTrue(replies.stream()
+                .dropWhile(BackupMessage.Refusal.class::isInstance)
+                .anyMatch(BackupMessage.Refusal.class::isInstance));
         scenario.checkConvergence();
     }
 
