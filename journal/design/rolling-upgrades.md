@@ -57,7 +57,6 @@ Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, whi
 | `LogSuffix`, and an open follower's `RebuildRequest` | New messages |
 | Log entries above 30 MiB | Its followers refuse them |
 | Loan updates in the feed's pages, and cursor format 2 | A rollback could not continue the cursor |
-| The deletion of an abandoned spare shard's replicas without a check | Its leaders report uncommitted ranges |
 | The revision and names of the paused functions in a shard's metadata | Its leaders would not keep it current |
 | Home records of `byte[]` homes, forwarded home records, and the result tags 0x42 and 0x43 | It would redirect such calls back, and misread such results |
 | A home record's catalog version and key salt, a call's `HomeLink`, the result tag 0x44, and the home rule `constant key TEXT` | It cannot parse them |
@@ -73,7 +72,7 @@ Other changes need no version, because 0.4.0 ignores them or never gets them:
 - A shard's directory has the empty file `reached-time-MS`, and an archive the markers `spare-periods/*`.
 - The version of a setting can skip ahead.
 - A jar that is retained for `byte[]` homes is listed twice in `legacyVersions`, and a follower's status has `lagBounded`.
-- An unproven abandonment has `initialIncarnations=[0]`, and an archive's stream the trailing fields `firstTerm` and `loanPeriods`.
+- A leader's `referencedSpareShardIds` has -1. An abandonment has `initialIncarnations=[1]` if proven, and otherwise `[0, spareVersion]`. An archive's stream has the trailing fields `firstTerm` and `loanPeriods`.
 - A legacy lookup can have the flag `LOOKUP`, and Kafka's offsets two further fields.
 
 The simulator gives each node a version that travels with its frames. Every fourth seed starts at version 1 or 2.
