@@ -11,7 +11,7 @@ next changes. Each end replays the withheld changes from a log that can expire.
 
 1. A peer reports that the shard serves, and reaches a replica that has not reported the cursor's expiry. Successive surveys ask all peers in turn, and keep those that could read a shard. No test covers that rotation.
 2. More than half of the nodes are unreachable, or exactly half whose hosts neither accept nor refuse a TCP connection.
-3. Half of the nodes, or a majority of the shard's replicas, are unreachable, and no readable shard has changes that an overdue loan withholds.
+3. Half of the nodes, or a majority of the shard's replicas, are unreachable, and no shard has changes that an overdue loan withholds.
 
 **What remains.** A node cannot tell stopped nodes from a [partition](rejecting-firewall-hides-shards.md). So case 2 also ends streams during an outage, which loses withheld changes if the limits on bytes have released
 their log. Case 3 prefers a delay to that risk.

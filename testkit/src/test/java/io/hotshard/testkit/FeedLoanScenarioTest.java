@@ -259,6 +259,21 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
         assertTrue(consumer.listUnreadableShards().getFirst().hasWithheldChanges());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsWithheldChangesOfAnUnreadableOwnerIfTheLoanWasOverdue(boolean isOverdue) {
+        SimulatedConsumer consumer = startConsumer();
+        incrementWithoutReturn();
+        scenario.getHosts(HOME).forEach(ReplicaHost::closeReplica);
+        sendIncrement(OWNER, receipt).awaitResult();
+        scenario.cluster.runFor(isOverdue ? 10_000 : 1_000);
+
+        scenario.getHosts(OWNER).forEach(ReplicaHost::closeReplica);
+        scenario.cluster.runFor(20_000);
+
+        assertEquals(isOverdue, consumer.listUnreadableShards().getFirst().hasWithheldChanges());
+    }
+
     @Test
     void continuesWithFewerTablesWhileChangesAreWithheld() {
         SimulatedConsumer consumer = startConsumer();

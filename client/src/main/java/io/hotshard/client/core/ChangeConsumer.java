@@ -229,8 +229,9 @@ public final class ChangeConsumer {
                 Math.max(UNREACHABLE_SHARD_TIMEOUT_NS, REPLAY_DURATIONS_PER_TIMEOUT * (lastReplayNs - creationTimeNs));
         long stallStartNs = nowNs - MIN_STALL_NS;
         boolean hasWithheldChanges = shardsById.values().stream()
-                .anyMatch(shard ->
-                        shard.getFailureStartNs() > stallStartNs && shard.hasWithheldChangesSince(stallStartNs));
+                .anyMatch(shard -> shard.getFailureStartNs() > stallStartNs
+                        ? shard.hasWithheldChangesSince(stallStartNs)
+                        : shard.holdsWithheldChangesSince(shard.getFailureStartNs() - MIN_STALL_NS));
         boolean hasTimedOut = false;
         for (ShardFeed shard : shardsById.values()) {
             boolean isUnreachable = shard.getFailureStartNs() <= stallStartNs

@@ -177,6 +177,11 @@ final class ShardFeed {
         return !listWithheldTableIds().isEmpty() && (!replayCursors.isEmpty() || assembler.getOldestLoanNs() <= timeNs);
     }
 
+    /** Returns whether a loan has been open since timeNs, and this object has read withheld changes, which the log can lack. */
+    boolean holdsWithheldChangesSince(long timeNs) {
+        return !assembler.listWithheldTableIds().isEmpty() && assembler.getOldestLoanNs() <= timeNs;
+    }
+
     /** Returns the replicas that have not reported an expiry of the cursors. */
     List<Integer> listSourceNodeIds() {
         return getReplicaNodeIds().stream()
