@@ -44,12 +44,16 @@ final class SliceOffsets {
                 .max()
                 .orElse(0);
         Map<String, Object> firstOffset = offsets.get(firstPartition);
-        boolean isLatestCount = maxGeneration > 0 && parseGeneration(firstOffset) == maxGeneration;
-        generation = isLatestCount ? maxGeneration : maxGeneration + 1;
         long totalChecksum = offsets.values().stream()
                 .mapToLong(SliceOffsets::computeLegacyChecksum)
                 .sum();
         legacyChecksum = totalChecksum - computeLegacyChecksum(firstOffset);
+        // The old plugin overwrites the generation of the count that it runs, so an earlier one can be the highest.
+        boolean hasNewerLegacyOffset =
+                legacyChecksum != 0 && legacyChecksum != parseNumber(firstOffset, LEGACY_CHECKSUM_KEY);
+        boolean isLatestCount =
+                maxGeneration > 0 && parseGeneration(firstOffset) == maxGeneration && !hasNewerLegacyOffset;
+        generation = isLatestCount ? maxGeneration : maxGeneration + 1;
         boolean followsRollback = isLegacy(firstOffset)
                 && offsets.values().stream()
                         .noneMatch(offset -> parseGeneration(offset) == maxGeneration

@@ -203,6 +203,19 @@ final class HotshardSourceTaskTest {
     }
 
     @Test
+    void startsSnapshotForEarlierSliceCountAfterARollbackOfThePlugin() throws Exception {
+        Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+        assertFirstCursors(offsetsByPartition, "0/2 [snapshot]", "1/2 [snapshot]", "0/1 [snapshot]");
+
+        storeLegacyOffsets(offsetsByPartition, "0/1");
+
+        assertFirstCursors(
+                offsetsByPartition, "1/2 []", "0/2 [snapshot]", "1/2 [snapshot]", "0/2 [resumed]", "1/2 [resumed]");
+        offsetsByPartition.remove(Map.of("slice", "0/1"));
+        assertFirstCursors(offsetsByPartition, "1/2 [resumed]", "0/2 [resumed]");
+    }
+
+    @Test
     void resumesASliceAfterAnUpgradeWithoutTheFirstSlice() throws Exception {
         Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
         storeLegacyOffsets(offsetsByPartition, "0/2", "1/2");
