@@ -6,8 +6,8 @@
 
 **Cause.** A request was charged its body and 1 KiB, whatever its calls and headers. A permit lasts until the response ends.
 
-**Fix.** Each call of a batch is charged 512 bytes, and headers their estimated size. A watch refuses a body above 8 KiB. A function name is abbreviated to 100 characters.
+**Fix.** Headers are charged their estimated size. A watch refuses a body above 8 KiB. A function name is abbreviated to 100 characters.
 
-**Cost.** The default pool holds about 60,000 small calls in full batches, beyond which requests get `OVERLOADED`.
+**What remains.** The calls of a batch are not charged. A charge of 512 bytes each [refused calls to healthy shards](waiting-batches-refuse-other-calls.md). It would need a limit for each shard.
 
-**Tests.** `RequestClassTest`.
+**Tests.** `RequestClassTest`, whose `chargesCallsOfBatch` is expected to fail.

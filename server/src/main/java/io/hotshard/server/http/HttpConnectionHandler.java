@@ -310,27 +310,17 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         return RequestClass.isCallUri(request.uri()) ? RequestClass.CALL : RequestClass.OPERATOR;
     }
 
-    /**
-     * requestBytes covers one call. The others are released whenever the count of those in progress reaches a power of two,
-     * so that not every call takes the lock of memory. CompletableFuture.allOf would keep completed parts reachable.
-     */
+    /** CompletableFuture.allOf would keep completed parts reachable. */
     private void releaseAfterParts(ApiResponse response, RequestClass requestClass, int requestBytes) {
-        int partCount = response.streamedParts().size();
-        if (partCount == 0) {
-            memory.addRequestBytes(requestClass, -requestBytes);
-            return;
-        }
-        memory.addBatchCalls(partCount - 1);
-        AtomicInteger remainingCount = new AtomicInteger(partCount);
+        AtomicInteger remainingCount =
+                new AtomicInteger(response.streamedParts().size() + 1);
         Runnable countDown = () -> {
-            int callCount = remainingCount.decrementAndGet();
-            if (callCount == 0) {
+            if (remainingCount.decrementAndGet() == 0) {
                 memory.addRequestBytes(requestClass, -requestBytes);
-            } else if (Integer.bitCount(callCount) == 1) {
-                memory.addBatchCalls(callCount - Math.min(2 * callCount, partCount));
             }
         };
         response.streamedParts().forEach(part -> part.thenRun(countDown));
+        countDown.run();
     }
 
     private void writeResponse(

@@ -18,9 +18,6 @@ final class HttpMemory {
     /** Bounds the work that abandoned requests leave behind. */
     private static final int MAX_OPERATOR_REQUEST_COUNT = 4096;
 
-    /** An estimate for the objects of one call of a batch, without its arguments. */
-    private static final int BATCH_CALL_BYTES = 512;
-
     // The other classes get these fractions of the calls' memory for sockets.
     private static final int OPERATOR_DIVISOR = 4;
     private static final int ANONYMOUS_DIVISOR = 8;
@@ -82,11 +79,6 @@ final class HttpMemory {
             case OPERATOR -> operatorResponses.openAccount(channel);
             case ANONYMOUS -> anonymousResponses.openAccount(channel);
         };
-    }
-
-    /** Charges the calls of a batch, or releases them. */
-    synchronized void addBatchCalls(int deltaCallCount) {
-        requests.addBytes((long) BATCH_CALL_BYTES * deltaCallCount);
     }
 
     /** Charges one request, or releases it. A public route retains nothing of a request, and {@link HttpRouter} limits their number. */

@@ -80,7 +80,6 @@ class HttpAdmissionTest {
 
     @Test
     void holdsLargeBodyPermitUntilBatchEnds() {
-        completedCallCount = CallBatch.MAX_CALL_COUNT - 1;
         String body = "x".repeat(BodyLimiter.MAX_SMALL_BODY_BYTES + 1);
         for (int index = 0; index < BodyLimiter.MAX_LARGE_BODY_COUNT; index++) {
             assertNull(createPeer().sendRequest(BATCH, body, AUTHORIZATION));
@@ -93,10 +92,10 @@ class HttpAdmissionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void chargesNoMemoryForCompletedCallsOfWaitingBatch(int waitingCallCount) {
+    @ValueSource(ints = {1, 3, 21, CallBatch.MAX_CALL_COUNT})
+    void admitsAsManyWaitingBatchesAsSingleCalls(int waitingCallCount) {
         completedCallCount = CallBatch.MAX_CALL_COUNT - waitingCallCount;
-        long expectedBatchCount = budget.getLimitBytes(HeapPool.HTTP_REQUESTS) / (1024L * waitingCallCount + 256);
+        long expectedBatchCount = budget.getLimitBytes(HeapPool.HTTP_REQUESTS) / (1024 + 256);
         for (int index = 0; index < expectedBatchCount; index++) {
             HttpPeer peer = createPeer();
             peer.sendRequest(BATCH, "", AUTHORIZATION);
