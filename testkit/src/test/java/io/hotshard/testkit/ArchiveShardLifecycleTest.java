@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,10 +226,39 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
                 archive.readStatus().restorableIntervals().getLast().endMs());
     }
 
+    @Test
+    void listsTheTimesAfterRowsReturnedDuringAnOutageOfTheOwnersWorker() throws IOException {
+        archive = new SimulatedArchive(test.cluster, 3, new SplittableRandom(1));
+        int shardId = isolateOnReservedNodes();
+        requireState(shardId % 3 != 1, "the spare shard is in the owner's slice");
+        ScriptedNetwork.HeldFrames returns = borrowRow();
+        runAllSlices(3);
+        endIsolation(shardId);
+        unreachableShardId = shardId;
+        runSlices(3, List.of(0, 2));
+        long lentMs = test.events.getWallTimeMs();
+        runSlices(3, List.of(0, 2));
+        returns.releaseFrames();
+        runSlices(3, List.of(0, 2));
+        long returnedMs = test.events.getWallTimeMs();
+        runSlices(3, List.of(0, 2));
+        test.cluster
+                .getRequests()
+                .executeRequest(INCREMENT, new CounterApplication.Command(findOwnerPartitionId(), List.of(), ""));
+
+        runAllSlices(3);
+        assertFalse(isListed(lentMs));
+        assertRestoresCounter(returnedMs);
+    }
+
     private void runAllSlices(int sliceCount) throws IOException {
+        runSlices(sliceCount, IntStream.range(0, sliceCount).boxed().toList());
+    }
+
+    private void runSlices(int sliceCount, List<Integer> sliceIndexes) throws IOException {
         List<ArchiveWorker> workers = new ArrayList<>();
         try {
-            for (int index = 0; index < sliceCount; index++) {
+            for (int index : sliceIndexes) {
                 workers.add(startWorker(new Slice(index, sliceCount)));
             }
             for (int round = 0; round < 12; round++) {
@@ -437,16 +467,28 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
                 () -> new ApplicationSource.ApplicationFiles(0, Map.of()));
     }
 
-    /** Shard 1 owns the row. */
     private ScriptedNetwork.HeldFrames stopSpareShardWithBorrowedRow() {
         int shardId = isolateOnReservedNodes();
-        long ownerPartitionId = LongStream.iterate(0, id -> id + 1)
+        ScriptedNetwork.HeldFrames returns = borrowRow();
+        endIsolation(shardId);
+        unreachableShardId = shardId;
+        return returns;
+    }
+
+    /** Returns a partition of shard 1. */
+    private long findOwnerPartitionId() {
+        return LongStream.iterate(0, id -> id + 1)
                 .filter(id -> test.getState()
                                 .getOwner(CounterApplication.PARTITION.hashPartition(id))
                                 .shardId()
                         == 1)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** The isolated partition borrows a row of shard 1. */
+    private ScriptedNetwork.HeldFrames borrowRow() {
+        long ownerPartitionId = findOwnerPartitionId();
         ScriptedNetwork network = new ScriptedNetwork(test.cluster);
         test.cluster.getNetwork().setFrameFilter(network);
         ScriptedNetwork.HeldFrames returns = network.holdMessages(LoanMessage.Return.class);
@@ -455,8 +497,6 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
                 .executeRequest(
                         INCREMENT,
                         new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(ownerPartitionId, 0)), ""));
-        endIsolation(shardId);
-        unreachableShardId = shardId;
         return returns;
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -160,10 +161,11 @@ final class CatalogEditor {
         loanPeriods.add(new LoanPeriod(borrowerShardId, startMs, Long.MAX_VALUE));
     }
 
-    /** Ends the open loan periods at endMs, except those of borrowerShardIds. */
-    void closeLoanPeriods(Set<Integer> borrowerShardIds, long endMs) {
+    /** Ends the open loan periods, except those of borrowerShardIds. */
+    void closeLoanPeriods(Set<Integer> borrowerShardIds, IntToLongFunction findEndMs) {
         loanPeriods.replaceAll(period -> period.isOpen() && !borrowerShardIds.contains(period.borrowerShardId())
-                ? new LoanPeriod(period.borrowerShardId(), period.startMs(), endMs)
+                ? new LoanPeriod(
+                        period.borrowerShardId(), period.startMs(), findEndMs.applyAsLong(period.borrowerShardId()))
                 : period);
     }
 

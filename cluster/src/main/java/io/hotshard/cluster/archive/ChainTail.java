@@ -24,7 +24,9 @@ import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -50,6 +52,7 @@ final class ChainTail implements AutoCloseable {
     private final List<TimeReversal> timeReversals;
     private final RowStore systemRows = new OffHeapRowStore();
     private final List<LogEntry> unwrittenEntries = new ArrayList<>();
+    private final Map<Integer, Long> loanEndMsByBorrowerShardId = new HashMap<>();
     private HistoryPosition position;
     private BatchCounters counters;
     private long index;
@@ -136,6 +139,17 @@ final class ChainTail implements AutoCloseable {
 
     Set<Integer> listBorrowerShardIds() {
         return LoanSettlement.listBorrowerShardIds(systemRows);
+    }
+
+    /** Selects the borrowers of {@link #getLoanEndMs}. Unless shardIds is empty, each batch costs a scan of the loans. */
+    void trackBorrowers(Set<Integer> shardIds) {
+        loanEndMsByBorrowerShardId.keySet().retainAll(shardIds);
+        shardIds.forEach(borrowerShardId -> loanEndMsByBorrowerShardId.putIfAbsent(borrowerShardId, throughMs));
+    }
+
+    /** Returns a time after which a former borrower has had no loan, or Long.MAX_VALUE if it is not tracked. */
+    long getLoanEndMs(int borrowerShardId) {
+        return loanEndMsByBorrowerShardId.getOrDefault(borrowerShardId, Long.MAX_VALUE);
     }
 
     HistoryPosition readFirstTerm() {
@@ -290,8 +304,9 @@ final class ChainTail implements AutoCloseable {
 
     private void applyBatch(SystemBatch batch) {
         spareProof.recordBatch();
-        BatchFormat.applyBatch(batch.effects(), new RowStoreSink(systemRows));
         BatchCounters next = batch.summary().getCounters();
+        extendTrackedLoans(Math.max(throughMs, next.timeMs()));
+        BatchFormat.applyBatch(batch.effects(), new RowStoreSink(systemRows));
         catalog.recordUses(batch.dependenciesByShardId().keySet(), next.timeMs());
         position = batch.summary().getPosition(position);
         if ((next.timeMs() < counters.timeMs() && !endsWithReversal()) || isFarBehind(next.timeMs())) {
@@ -302,6 +317,14 @@ final class ChainTail implements AutoCloseable {
         }
         counters = next;
         throughMs = next.timeMs();
+    }
+
+    private void extendTrackedLoans(long timeMs) {
+        if (!loanEndMsByBorrowerShardId.isEmpty()) {
+            for (int borrowerShardId : listBorrowerShardIds()) {
+                loanEndMsByBorrowerShardId.computeIfPresent(borrowerShardId, (_, endMs) -> Math.max(endMs, timeMs));
+            }
+        }
     }
 
     /** Reports that the chain has all that the shard had acknowledged at timeMs. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Records when a slice's shards have lent rows to spare shards, whose workers cannot see that. One thread at a time. */
 final class LoanPeriodRecorder {
@@ -45,8 +46,15 @@ final class LoanPeriodRecorder {
             }
         });
         if (endMs != Long.MIN_VALUE) {
-            catalog.closeLoanPeriods(nextStartMs.keySet(), endMs);
+            long roundEndMs = endMs;
+            boolean hasAllChains = nextThroughMs.keySet().containsAll(throughMsByShardId.keySet());
+            catalog.closeLoanPeriods(
+                    nextStartMs.keySet(),
+                    shardId -> hasAllChains ? Math.min(roundEndMs, findLoanEndMs(tails, shardId)) : roundEndMs);
         }
+        Set<Integer> spareBorrowerShardIds =
+                nextStartMs.keySet().stream().filter(isSpare::test).collect(Collectors.toSet());
+        tails.forEach(tail -> tail.trackBorrowers(spareBorrowerShardIds));
         throughMsByShardId = nextThroughMs;
         startMsByBorrowerShardId = nextStartMs;
     }
@@ -54,5 +62,12 @@ final class LoanPeriodRecorder {
     /** Returns the borrowers of the last round, spare or not. */
     Set<Integer> getBorrowerShardIds() {
         return startMsByBorrowerShardId.keySet();
+    }
+
+    private static long findLoanEndMs(Collection<ChainTail> tails, int borrowerShardId) {
+        return tails.stream()
+                .mapToLong(tail -> tail.getLoanEndMs(borrowerShardId))
+                .max()
+                .orElse(Long.MAX_VALUE);
     }
 }
