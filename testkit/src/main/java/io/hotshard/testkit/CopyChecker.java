@@ -42,6 +42,7 @@ final class CopyChecker {
     void checkReplica(ReplicaHost host, ShardReplica replica) {
         if (!replica.isArbiter()) {
             maxDurableIndexesByNodeId.merge(host.getNode().getNodeId(), replica.getDurableIndex(), Math::max);
+            host.recordDurableIndex(replica.getDurableIndex());
         } else if (replica.isServing()) {
             throw new AssertionError(host + " leads, although it is an arbiter");
         }
@@ -64,7 +65,7 @@ final class CopyChecker {
     /** Call this when the system itself, and no injected fault, destroys the copy on host. */
     void checkDestruction(ReplicaHost host, String action) {
         int nodeId = host.getNode().getNodeId();
-        long index = Math.min(commitIndex, maxDurableIndexesByNodeId.getOrDefault(nodeId, 0L));
+        long index = Math.min(commitIndex, host.getMaxDurableIndex());
         long copyCount = maxDurableIndexesByNodeId.entrySet().stream()
                 .filter(entry -> entry.getKey() != nodeId && entry.getValue() >= index)
                 .count();

@@ -37,6 +37,8 @@ final class ReplicaHost {
     private boolean everCorrupted;
     private boolean openable = true;
     private int openCount;
+    /** The highest index that these files have stored. A restored image brings its own. */
+    private long maxDurableIndex;
 
     ReplicaHost(SimulatedCluster cluster, SimulatedNode node, int shardId, SplittableRandom random) {
         this.cluster = cluster;
@@ -143,12 +145,21 @@ final class ReplicaHost {
     }
 
     ReplicaImage copyFiles() {
-        return new ReplicaImage(files.copyFiles(), everCorrupted);
+        return new ReplicaImage(files.copyFiles(), everCorrupted, maxDurableIndex);
     }
 
     void restoreFiles(ReplicaImage image) {
         everCorrupted |= image.corrupted();
         files.restoreFiles(image.files());
+        maxDurableIndex = image.maxDurableIndex();
+    }
+
+    void recordDurableIndex(long index) {
+        maxDurableIndex = Math.max(maxDurableIndex, index);
+    }
+
+    long getMaxDurableIndex() {
+        return maxDurableIndex;
     }
 
     boolean wasEverCorrupted() {
