@@ -398,6 +398,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The order-sync example did not confirm an order that it first saw refunded](bugs/feed/example-skips-refunded-order.md)
 - [`--exit-when-idle` ended before an acknowledged change](bugs/feed/exit-before-an-acknowledged-change.md)
 - [A handoff ended the fence of other partitions, whose changes then arrived twice](bugs/feed/handoff-ends-fence-of-other-partitions.md)
+- [An earlier slice count replayed changes after a rollback of the Kafka plugin](bugs/feed/kafka-count-change-after-rollback-replays.md)
 - [With JsonConverter, a deletion was no tombstone](bugs/feed/kafka-deletion-is-no-tombstone.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
 - [A rollback of the Kafka plugin on one worker lost tombstones](bugs/feed/kafka-partial-rollback-loses-tombstones.md)
@@ -415,6 +416,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An outdated directory made the feed report lost history](bugs/feed/outdated-directory-reports-lost-history.md)
 - [A node that had missed a deploy ended a feed of a new table](bugs/feed/outdated-node-refuses-a-new-table.md)
 - [An owner's failure within a large commit stopped all shards' changes](bugs/feed/owner-failure-in-large-commit-stops-other-shards.md)
+- [An owner's outage during a borrower's expired a running feed](bugs/feed/owner-outage-expires-running-feed.md)
 - [Withheld changes expired if their owner was down before it pinned them](bugs/feed/owner-outage-expires-withheld-changes.md)
 - [A pause after an owner's restart let withheld changes expire](bugs/feed/pause-after-opening-expires-withheld-changes.md)
 - [A paused consumer could report lost history without proof](bugs/feed/paused-consumer-reports-lost-history.md)
@@ -598,9 +600,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 
 - [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
 - [The abandonment of a spare shard lost a partition](bugs/recovery/abandonment-before-committed-activation.md)
+- [An abandonment lost a partition during a rolling upgrade](bugs/recovery/abandonment-during-upgrade.md)
 - [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
 - [`recover` omitted lost transaction IDs after fast clocks](bugs/recovery/fast-clocks-hide-lost-ids.md)
 - [`recover` reported an intact range as lost](bugs/recovery/intact-range-reported-as-lost.md)
+- [A replica of an abandoned shard kept deleted rows](bugs/recovery/kept-replica-retains-deleted-rows.md)
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
 - [`recover` lost intact commits if the other survivor was a deposed leader](bugs/recovery/recover-loses-commits-behind-divergent-log.md)
@@ -709,6 +713,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A failed background read stopped a shard with an empty follower](bugs/storage/background-read-stops-shard.md)
 - [A result file that returned EIO was never repaired](bugs/storage/bad-sector-never-repaired.md)
 - [A follower whose files were removed dropped its rows if a checkpoint was due](bugs/storage/checkpoint-after-removed-files.md)
+- [A checkpoint listed a damaged result file, and replaced the intact log](bugs/storage/checkpoint-lists-damaged-result-file.md)
 - [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
 - [A replica that had found its own damage stayed damaged](bugs/storage/detected-damage-never-repaired.md)
@@ -742,6 +747,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`ArbiterStatusTest` emptied two nodes before its arbiter voted](bugs/tests/arbiter-status-precondition.md)
 - [`bench --step audit` could not read a run of b3c411d](bugs/tests/audit-of-first-release.md)
 - [The manual contradicted itself](bugs/tests/contradictions-in-manual.md)
+- [The simulator blamed a restored disk for the commits of the disk that it had replaced](bugs/tests/copy-check-blames-restored-disk.md)
 - [Checks that had been loosened, and fixes without a test](bugs/tests/loosened-checks.md)
 - [The simulator compared the placement during a move](bugs/tests/placement-check-during-move.md)
 - [The test kit passed what fails in production](bugs/tests/test-kit-answers.md)
