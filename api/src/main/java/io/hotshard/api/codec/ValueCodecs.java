@@ -250,9 +250,15 @@ final class ValueCodecs {
 
         @Override
         public void encode(List<?> elements, ByteWriter writer) {
-            writer.writeVarLong(elements.size());
+            int size = elements.size();
+            writer.writeVarLong(size);
+            int elementCount = 0;
             for (Object element : elements) {
                 elementCodec.encode(checkElement(element), writer);
+                elementCount++;
+            }
+            if (elementCount != size) {
+                throw createSizeError(size);
             }
         }
 
@@ -288,9 +294,20 @@ final class ValueCodecs {
             Object[] copies = new Object[elements.size()];
             int index = 0;
             for (Object element : elements) {
+                if (index == copies.length) {
+                    throw createSizeError(copies.length);
+                }
                 copies[index++] = elementCodec.copyValue(checkElement(element));
             }
+            if (index != copies.length) {
+                throw createSizeError(copies.length);
+            }
             return createList(copies);
+        }
+
+        private IllegalArgumentException createSizeError(int size) {
+            return RecordSchema.createError(
+                    component.declaration(), "had size " + size + ", but changed its size during the iteration");
         }
 
         private Object checkElement(Object element) {

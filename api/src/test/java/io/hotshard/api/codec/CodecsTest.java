@@ -16,10 +16,12 @@ import io.hotshard.api.OpaqueId;
 import io.hotshard.api.PartitionId;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -386,6 +388,37 @@ class CodecsTest {
                 return defineClass(type.getName(), classFile, 0, classFile.length)
                         .asSubclass(Record.class);
             }
+        }
+    }
+
+    record Quote(List<@Nullable Long> offers, long price) {}
+
+    @Test
+    void refusesListWhoseIteratorDiffersFromItsSize() {
+        for (int iteratedCount : new int[] {1, 3}) {
+            List<@Nullable Long> offers = new AbstractList<>() {
+                @Override
+                public int size() {
+                    return 2;
+                }
+
+                @Override
+                public Long get(int index) {
+                    return 7L;
+                }
+
+                @Override
+                public Iterator<@Nullable Long> iterator() {
+                    return Collections.<@Nullable Long>nCopies(iteratedCount, 7L)
+                            .iterator();
+                }
+            };
+            Quote quote = new Quote(offers, 42);
+
+            assertErrorNames("Quote.offers had size 2", () -> encode(quote));
+            assertErrorNames(
+                    "Quote.offers had size 2",
+                    () -> Codecs.getCodec(Quote.class).copyValue(quote));
         }
     }
 
