@@ -64,7 +64,10 @@ public final class ExecutionGuard implements FunctionMonitor {
 
     public static void countStep() {
         if (Watchdog.isAnyExecutionSlow()) {
-            CURRENT_BUDGET.get().countStep();
+            ThreadBudget budget = CURRENT_BUDGET.getIfExists();
+            if (budget != null) {
+                budget.countStep();
+            }
         }
     }
 
@@ -96,15 +99,20 @@ public final class ExecutionGuard implements FunctionMonitor {
 
     /** An initialization keeps its threads and the JDK's own allocations, since a jar that is deployed must keep loading. */
     static boolean isInCall() {
-        return CURRENT_BUDGET.get().isInCall();
+        ThreadBudget budget = CURRENT_BUDGET.getIfExists();
+        return budget != null && budget.isInCall();
     }
 
     static void recordLongStream() {
-        CURRENT_BUDGET.get().recordLongStream();
+        ThreadBudget budget = CURRENT_BUDGET.getIfExists();
+        if (budget != null) {
+            budget.recordLongStream();
+        }
     }
 
     static boolean isInCallWithLongStream() {
-        return CURRENT_BUDGET.get().isInCallWithLongStream();
+        ThreadBudget budget = CURRENT_BUDGET.getIfExists();
+        return budget != null && budget.isInCallWithLongStream();
     }
 
     /** Runs the initialization of an application, which can take far longer than a call. */

@@ -327,6 +327,10 @@ final class ThreadBudget {
                 && THREADS.getCurrentThreadAllocatedBytes() > current.maxAllocatedBytes();
     }
 
+    boolean belongsToCurrentThread() {
+        return thread.equals(Thread.currentThread());
+    }
+
     boolean hasThreadEnded() {
         return !thread.isAlive();
     }

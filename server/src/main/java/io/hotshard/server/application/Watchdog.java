@@ -29,6 +29,12 @@ final class Watchdog {
         if (THREAD.getState() == Thread.State.NEW) {
             THREAD.start();
         }
+        // The common pool clears its workers' thread-local variables between tasks.
+        for (ThreadBudget budget : BUDGETS) {
+            if (budget.belongsToCurrentThread()) {
+                return budget;
+            }
+        }
         ThreadBudget budget = new ThreadBudget(Thread.currentThread());
         BUDGETS.add(budget);
         return budget;

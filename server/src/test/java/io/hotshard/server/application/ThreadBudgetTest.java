@@ -1,13 +1,18 @@
 package io.hotshard.server.application;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.sun.management.ThreadMXBean;
 import io.hotshard.api.FunctionMonitor.Phase;
+import io.netty.util.internal.InternalThreadLocalMap;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +26,25 @@ final class ThreadBudgetTest {
     private long errorBytes;
     private final ThreadBudget budget = new ThreadBudget(
             Thread.currentThread(), () -> THREADS.getCurrentThreadAllocatedBytes() + errorBytes, System::nanoTime);
+
+    @Test
+    void registersNoThreadOutsideExecutions() {
+        runOnNewThread(() -> {
+            ExecutionGuard.recordLongStream();
+            assertFalse(ExecutionGuard.isInCall());
+            assertFalse(ExecutionGuard.isInCallWithLongStream());
+            assertNull(InternalThreadLocalMap.getIfSet());
+        });
+    }
+
+    @Test
+    void registersEachThreadOnce() {
+        runOnNewThread(() -> assertSame(Watchdog.watchCurrentThread(), Watchdog.watchCurrentThread()));
+    }
+
+    private static void runOnNewThread(Runnable action) {
+        CompletableFuture.runAsync(action, Thread.ofPlatform()::start).join();
+    }
 
     @Test
     void ignoresWatchdogReadingsThatAreTooHigh() {
