@@ -26,6 +26,9 @@ final class GuardInserter extends MethodVisitor {
     /** Methods that return a stream of any length. Any class can inherit those of RandomGenerator. */
     private static final Pattern STREAM_GENERATOR = Pattern.compile(
             ".*\\.(iterate|generate|ints|longs|doubles|datesUntil)\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;");
+    /** Those of them that belong to the JDK, and whose stream can know its size. */
+    private static final Pattern SIZED_STREAM_GENERATOR =
+            Pattern.compile("java/.*\\.(ints|longs|doubles|datesUntil)\\(.*");
 
     private final boolean countsEntries;
     private final boolean chargesNewArrays;
@@ -121,6 +124,9 @@ final class GuardInserter extends MethodVisitor {
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
         if (STREAM_GENERATOR.matcher(method).matches()) {
             Type streamType = Type.getReturnType(descriptor);
+            if (SIZED_STREAM_GENERATOR.matcher(method).matches()) {
+                emitStreamsCall("inspectSize", Type.getMethodDescriptor(streamType, streamType));
+            }
             emitStreamsCall("guardStream", Type.getMethodDescriptor(streamType, streamType));
         }
     }

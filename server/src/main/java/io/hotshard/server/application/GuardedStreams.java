@@ -1,6 +1,7 @@
 package io.hotshard.server.application;
 
 import java.util.Optional;
+import java.util.Spliterator;
 import java.util.function.Function;
 import java.util.stream.BaseStream;
 import java.util.stream.DoubleStream;
@@ -9,6 +10,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,18 +34,53 @@ public final class GuardedStreams {
     }
 
     public static @Nullable IntStream guardStream(@Nullable IntStream stream) {
-        ExecutionGuard.recordLongStream();
         return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
     public static @Nullable LongStream guardStream(@Nullable LongStream stream) {
-        ExecutionGuard.recordLongStream();
         return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
     public static @Nullable DoubleStream guardStream(@Nullable DoubleStream stream) {
-        ExecutionGuard.recordLongStream();
         return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
+    }
+
+    /** Follows a generator of the JDK. Only its spliterator tells the size, so an equivalent stream replaces it. */
+    public static <T> @Nullable Stream<T> inspectSize(@Nullable Stream<T> stream) {
+        return stream == null
+                ? null
+                : StreamSupport.stream(inspectSource(stream.spliterator()), stream.isParallel())
+                        .onClose(stream::close);
+    }
+
+    public static @Nullable IntStream inspectSize(@Nullable IntStream stream) {
+        return stream == null
+                ? null
+                : StreamSupport.intStream(inspectSource(stream.spliterator()), stream.isParallel())
+                        .onClose(stream::close);
+    }
+
+    public static @Nullable LongStream inspectSize(@Nullable LongStream stream) {
+        return stream == null
+                ? null
+                : StreamSupport.longStream(inspectSource(stream.spliterator()), stream.isParallel())
+                        .onClose(stream::close);
+    }
+
+    public static @Nullable DoubleStream inspectSize(@Nullable DoubleStream stream) {
+        return stream == null
+                ? null
+                : StreamSupport.doubleStream(inspectSource(stream.spliterator()), stream.isParallel())
+                        .onClose(stream::close);
+    }
+
+    /** An endless random stream reports Long.MAX_VALUE, and usually gets a small limit. */
+    private static <S extends Spliterator<?>> S inspectSource(S source) {
+        long size = source.getExactSizeIfKnown();
+        if (size >= MIN_LONG_STREAM_LENGTH && size != Long.MAX_VALUE) {
+            ExecutionGuard.recordLongStream();
+        }
+        return source;
     }
 
     public static <T> Stream<T> hideSize(Stream<T> stream) {

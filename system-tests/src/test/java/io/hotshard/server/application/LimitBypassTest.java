@@ -167,6 +167,7 @@ public final class LimitBypassTest {
                 "LongStream.range(0, Integer.MAX_VALUE).boxed().toList();",
                 "LongStream.range(0, Long.MAX_VALUE).limit(2_000_000_000).boxed().toArray(_ -> { throw new AssertionError(); });",
                 "IntStream.range(0, Integer.MAX_VALUE).boxed().toArray(Integer[]::new);",
+                "java.time.LocalDate.EPOCH.datesUntil(java.time.LocalDate.MAX).toList();",
                 "new Random(1).doubles(Integer.MAX_VALUE).sorted().findFirst();",
                 "Collections.nCopies(Integer.MAX_VALUE, 1).stream().toList();",
                 "Collections.nCopies(Integer.MAX_VALUE, 1).stream().collect(Collectors.toSet());"
@@ -281,6 +282,18 @@ public final class LimitBypassTest {
                     check(Stream.of(2, 1).sorted(Comparator.naturalOrder()).toList().equals(List.of(1, 2)));
                 }
                 """);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "new Random(1).ints(1)",
+                "new Random(1).longs(0, 9).limit(1)",
+                "IntStream.iterate(0, i -> i).limit(1)"
+            })
+    void preservesSizesAfterShortGeneratedStream(String expression) throws IOException {
+        assertSucceeds("check(" + expression + ".toArray().length == 1);"
+                + "check(Stream.of(3, 1, 2).sorted().spliterator().getExactSizeIfKnown() == 3);");
     }
 
     @Test
