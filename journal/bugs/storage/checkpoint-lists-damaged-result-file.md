@@ -17,3 +17,7 @@
 **Open.** A listed file stays unreported if no rebuild is possible. If an unlisted one fails too, that replica takes no more checkpoints.
 
 **Tests.** `ResultFileRepairTest`, and `sole-replica-keeps-damaged-result-file` and `damaged-result-file-stays-before-finalize` in `reproductions/found/sectors`.
+
+**A regression of this fix**, found by a model's independent test: after 60 s of read errors on all nodes, replicas reopened without a permit, and the shard then needed `recover`. With one follower down, errors on the leader alone stopped it.
+Release 0.4.0 does not reopen for read errors. Now only a sole replica does. Before cluster version 3, one of several replicas therefore takes no checkpoint while such a file stays unreadable, until its node restarts.
+The tests are `ResultFileRepairTest.keepsServingWithUnreadableFileWhileAFollowerIsDown`, and the expected failure `rewritesUnreadableFileInClusterVersion2`, which was an ordinary case before.

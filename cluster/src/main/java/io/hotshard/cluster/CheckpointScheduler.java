@@ -129,7 +129,10 @@ final class CheckpointScheduler {
 
     /** A leader hands over if it needs a rebuild, for which only a follower can ask, or if a full disk has stopped its replay. */
     private void checkResultFiles() {
-        if (store.needsRepairByReplay()) {
+        // Read errors can affect all replicas and end by themselves, whereas reopened replicas would stay unverified.
+        if (store.hasUnlistedFailedFile()
+                && store.needsRepairByReplay(
+                        replica.getStatus().membership().dataNodeIds().size() == 1)) {
             throw new ReplayRequiredException();
         }
         store.verifyFailedResultFile();

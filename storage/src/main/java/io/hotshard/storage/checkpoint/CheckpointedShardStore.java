@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointedShardStore implements ShardStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointedShardStore.class);
 
-    /** About a minute of verifications. A rebuild permit, which spares the quorum, normally arrives much earlier. */
+    /** About a minute of verifications. */
     private static final int READ_ERRORS_PER_REPLAY = 60;
 
     private final Disk disk;
@@ -326,7 +326,7 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
-    public boolean needsRepairByReplay() {
+    public boolean needsRepairByReplay(boolean includesReadErrors) {
         // An opening discards a checkpoint that lists a damaged file, and the log cannot replace that.
         if (isCheckpointInProgress()
                 || isCheckpointDiscarded()
@@ -334,7 +334,11 @@ public final class CheckpointedShardStore implements ShardStore {
             return false;
         }
         return hasWrongResultChecksum()
-                || results.streamFiles().mapToInt(ResultFile::getReadErrorCount).sum() >= READ_ERRORS_PER_REPLAY;
+                || (includesReadErrors
+                        && results.streamFiles()
+                                        .mapToInt(ResultFile::getReadErrorCount)
+                                        .sum()
+                                >= READ_ERRORS_PER_REPLAY);
     }
 
     private boolean isUnlistedFailedFile(ResultFile file) {

@@ -87,8 +87,8 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns whether a read has failed in a result file that the checkpoint does not list. No new one is published then. */
     boolean hasUnlistedFailedFile();
 
-    /** Returns whether result files are damaged, and a reopening would write all of them again from the log. */
-    boolean needsRepairByReplay();
+    /** Returns whether result files are damaged, and a reopening would write all of them again from the log. Lasting read errors count as damage only with includesReadErrors. */
+    boolean needsRepairByReplay(boolean includesReadErrors);
 
     /** Frees the memory. No disk task may be running. */
     @Override
