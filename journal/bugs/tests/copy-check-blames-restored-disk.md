@@ -10,3 +10,6 @@ The injector then replaced its disk with the early copy. On starting, the node f
 **Fix.** That index now travels with a disk's image. The count of other copies, and all other rules, are unchanged. The product had no defect.
 
 **Test.** The seed passes on 48461c10 with this change alone. `CopyDestructionTest` still passes.
+
+A model's independent check of the first version planted two destructions that it missed: after an image with unsynced entries, and after the injector's own rollback of files.
+An image now records its last written index, and the injector restores images. That second version has had no such check.

@@ -5,11 +5,11 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -122,9 +122,9 @@ final class FaultInjector {
             case RANGE_MOVE -> node.execute(() -> host.deliverInput(this::moveRandomRange));
             case LOST_LOAN_RECORDS -> network.runAtNextEarlyGrant(this::loseLoanRecords);
             case BIT_FLIP -> flipBit(shard, host);
-            case EMPTY_DISK -> replaceFiles(shard, host, Map.of());
+            case EMPTY_DISK -> replaceFiles(shard, host, ReplicaImage.EMPTY);
             case ROLLED_BACK_DISK -> {
-                Map<String, byte[]> backup = host.getFiles().copyFiles();
+                ReplicaImage backup = host.copyFiles();
                 scheduleRepair(() -> replaceFiles(shard, host, backup));
             }
             default -> injectNodeFault(fault, pickNodeOrItsRelay(node));
@@ -266,12 +266,12 @@ final class FaultInjector {
         }
     }
 
-    private void replaceFiles(SimulatedShard shard, ReplicaHost host, Map<String, byte[]> contents) {
+    private void replaceFiles(SimulatedShard shard, ReplicaHost host, ReplicaImage image) {
         if (canDamageDisk(shard, host)) {
-            events.trace("{} gets the files {}", host, contents.keySet());
+            events.trace("{} gets the files {}", host, image.files().keySet());
             shard.addDiskDamage(host);
             crashNode(host.getNode(), random.nextBoolean());
-            host.getFiles().restoreFiles(contents);
+            host.restoreFiles(image);
         }
     }
 

@@ -145,7 +145,12 @@ final class ReplicaHost {
     }
 
     ReplicaImage copyFiles() {
-        return new ReplicaImage(files.copyFiles(), everCorrupted, maxDurableIndex);
+        // An image also has the entries that are not synced yet.
+        ShardReplica replica = findReplica();
+        long lastIndex = replica == null || replica.isArbiter()
+                ? 0
+                : replica.getStatus().replica().lastIndex();
+        return new ReplicaImage(files.copyFiles(), everCorrupted, Math.max(maxDurableIndex, lastIndex));
     }
 
     void restoreFiles(ReplicaImage image) {

@@ -9,7 +9,6 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
@@ -34,7 +33,7 @@ final class ReplicaSupervisorTest {
         ReplicaSupervisor supervisor = new ReplicaSupervisor(
                 0, 1, ControlOptions.createDefault(1 << 30), null, host, files, new FileTasks(disk));
         agentFiles.crashAfterOperations(1);
-        supervisor.applyState(createState(2, ASSIGNED.startChange(List.of()).finishChange()));
+        supervisor.applyState(createState(2, ASSIGNED.abandonSpareShard(true, 1)));
         disk.runUntilIdle();
         agentFiles.restartProcess();
         assertEquals(MarkerKind.TOMBSTONE, files.readMarkers().get(SHARD_ID).kind());
@@ -58,11 +57,7 @@ final class ReplicaSupervisorTest {
                     if (arguments != null && arguments[arguments.length - 1] instanceof Runnable callback) {
                         callback.run();
                     }
-                    return switch (method.getName()) {
-                        case "getReplicaFiles" -> replicaFiles;
-                        case "getClusterVersion" -> ClusterVersions.V3;
-                        default -> null;
-                    };
+                    return method.getName().equals("getReplicaFiles") ? replicaFiles : null;
                 });
     }
 }
