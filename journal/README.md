@@ -235,6 +235,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A restored cut needed more row memory than its cluster had](bugs/backup/restore-splits-full-pages.md)
 - [A repeated restore waited for an abandoned shard](bugs/backup/restore-waits-for-abandoned-shard.md)
 - [Restored results were expired after `settings set`](bugs/backup/restored-results-expire.md)
+- [Loans that returned during a worker's outage made its end unrestorable](bugs/backup/returned-loans-omit-restorable-times.md)
 - [A backup's request failed a replica that was loading a checkpoint](bugs/backup/session-on-loading-replica.md)
 - [A sliced restore left a new shard unavailable](bugs/backup/sliced-restore-leaves-shard-loading.md)
 - [A sliced restore printed "Restored" on a cluster that had served since](bugs/backup/sliced-restore-reports-false-success.md)
@@ -404,6 +405,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A rollback of the Kafka plugin on one worker lost tombstones](bugs/feed/kafka-partial-rollback-loses-tombstones.md)
 - [A rollback and another upgrade of the Kafka plugin lost tombstones](bugs/feed/kafka-plugin-rollback-loses-tombstones.md)
 - [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)
+- [A second rollback of the Kafka plugin loses tombstones](bugs/feed/kafka-second-rollback-loses-tombstones.md)
 - [Kafka slices waited silently for slice 0 after an upgrade](bugs/feed/kafka-slices-wait-after-upgrade.md)
 - [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
 - [An upgrade of the Kafka plugin turned large rows into Base64](bugs/feed/kafka-upgrade-turns-json-into-base64.md)
@@ -483,7 +485,9 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Scattered deletions of small rows freed no row memory](bugs/memory/deletions-free-no-row-memory.md)
 - [Encoders checked their limits only afterwards](bugs/memory/encoding-ignores-limits.md)
 - [One `exportPartitions` ended two of three nodes](bugs/memory/export-exhausts-heap.md)
+- [Forked tasks leaked thread budgets](bugs/memory/forked-streams-leak-thread-budgets.md)
 - [Gaps between rows of over 8 KiB were not compacted](bugs/memory/gaps-between-large-rows.md)
+- [Generated streams were judged by their type, not their size](bugs/memory/generated-stream-sizes.md)
 - [Growing rows stopped all writes at 80% of `rowMemoryBytes`](bugs/memory/growing-rows-stop-writes.md)
 - [Isolating a partition that does not fit twice makes every shard refuse inserts](bugs/memory/isolate-exhausts-row-memory.md)
 - [Large batches created gaps faster than compaction freed them](bugs/memory/large-batches-exceed-compaction-rate.md)
@@ -593,12 +597,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A trailing tab let a quote absorb rows of an import](bugs/operations/trailing-tab-disables-quote-check.md)
 - [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
 - [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
+- [With the former command, an upgrade and a removal wait for each other](bugs/operations/upgrade-and-removal-wait-for-each-other.md)
 - [A node that waited for the first start never noticed its peers](bugs/operations/waiting-node-ignores-later-peers.md)
 - [The warm-up stopped its own scratch shard, and waited until its limit](bugs/operations/warm-up-waits-for-stopped-scratch-shard.md)
 
 ### Recovery
 
 - [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
+- [An abandoned shard's last replica returns after a restore of copies](bugs/recovery/abandoned-shard-returns-after-restore.md)
 - [The abandonment of a spare shard lost a partition](bugs/recovery/abandonment-before-committed-activation.md)
 - [An abandonment lost a partition during a rolling upgrade](bugs/recovery/abandonment-during-upgrade.md)
 - [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
@@ -714,6 +720,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A result file that returned EIO was never repaired](bugs/storage/bad-sector-never-repaired.md)
 - [A follower whose files were removed dropped its rows if a checkpoint was due](bugs/storage/checkpoint-after-removed-files.md)
 - [A checkpoint listed a damaged result file, and replaced the intact log](bugs/storage/checkpoint-lists-damaged-result-file.md)
+- [A list that changed during its encoding corrupted a row](bugs/storage/concurrent-list-corrupts-row.md)
 - [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
 - [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
 - [A replica that had found its own damage stayed damaged](bugs/storage/detected-damage-never-repaired.md)

@@ -51,3 +51,17 @@ Six further pairs compared eebf9864, which has the same code on a call's path, w
 
 The medians are 9.4 and 10.1 ms for the p50, and 21.5 and 23.7 ms for the p99. The later commit used 2.5% more CPU time. Its p99 was lower in three pairs and higher in three, and 61.7 ms did not recur.
 A p99 above 30 ms came with single seconds of 70 to 93 ms on both commits, which no safepoint explains. So the fixes cost about 0.7 ms at the median, and a cost in the tail is smaller than these runs can resolve.
+
+## After the fixes of the row store, of disks and of the limits
+
+The same method compared 85165075 with bff32d59. All audits passed, and no run lost over 0.6 s to its host.
+
+| Commit | Paid p50, ms | Paid p99, ms | Fewest paid orders in a second |
+|---|---|---|---|
+| bff32d59 | 9.8, 8.8, 9.1 | 35.1, 18.9, 20.0 | 57,267, 57,508, 57,330 |
+| 85165075 | 11.8, 11.3, 10.6 | 22.8, 25.5, **78.8** | 57,139, 57,187, 53,489 |
+
+**The p50 was 1.5 to 2.4 ms higher in each pair.** The last run had three seconds with a p99 of 108 to 137 ms, which were not traced.
+
+A further series compared the commits before and after the row store's changes, 758ccc44 and 1ab7eb2e. The host withheld 5 to 37 s from four of its runs.
+The undisturbed pair had a p50 of 9.9 and 8.6 ms, and a p99 of 19.5 and 18.6 ms; the others had a p50 of 14.6 and 13.4, and 13.4 and 17.4. That does not point to the row store, and the cause of the 2 ms is unknown.
