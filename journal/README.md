@@ -118,6 +118,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An independent check of the fixes to deploys and witnesses](measurements/check-of-deploy-and-witness-fixes.md)
 - [Checks of 0974776f](measurements/checks-of-0974776f.md)
 - [The checks of 10c2946e](measurements/checks-of-10c2946e.md)
+- [Checks of bb8578fd](measurements/checks-of-bb8578fd.md)
 - [The history check and the regression scripts after the correctness fixes](measurements/correctness-checks.md)
 - [What the correctness fixes cost together](measurements/cost-of-correctness.md)
 - [What the fixes after 0.4.0 cost `churn`](measurements/cost-of-durability-fixes.md)
