@@ -25,7 +25,7 @@ final class SaleStartTest {
 
     private final CrowdApplication application = new CrowdApplication(() -> {});
 
-    /** The durations are simulated. Those of one seed vary by more than the cost of opening the links, so they are summed. */
+    /** The durations are simulated. Those of one seed vary by more than the cost of opening the links, so the bound applies to their sum, and to the first seed. */
     @Test
     void opensLinksToOwnersBeforeFirstPurchases() {
         long firstDurationNs = 0;
@@ -44,8 +44,15 @@ final class SaleStartTest {
 
                 test.events.runFor(1_000);
                 laterDurationNs += measurePurchasesNs(test);
+                if (seed == 1) {
+                    assertPromptStart(firstDurationNs, laterDurationNs);
+                }
             }
         }
+        assertPromptStart(firstDurationNs, laterDurationNs);
+    }
+
+    private static void assertPromptStart(long firstDurationNs, long laterDurationNs) {
         assertTrue(
                 firstDurationNs <= laterDurationNs * 3 / 2,
                 "firstDurationNs=" + firstDurationNs + ", laterDurationNs=" + laterDurationNs);
