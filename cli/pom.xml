@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.hotshard</groupId>
     <artifactId>hotshard-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>hotshard-cli</artifactId>
   <description>The commands of bin/hotshard, and clusters of local processes</description>

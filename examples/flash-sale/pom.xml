@@ -7,7 +7,7 @@
   <description>Flash-sale inventory on Hotshard</description>
 
   <properties>
-    <hotshard.version>0.4.0</hotshard.version>
+    <hotshard.version>0.5.0</hotshard.version>
     <!-- The unpacked release archive. Change this when you copy the project elsewhere. -->
     <hotshard.home>${project.basedir}/../..</hotshard.home>
     <maven.compiler.release>25</maven.compiler.release>

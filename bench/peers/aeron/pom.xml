@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.hotshard</groupId>
     <artifactId>hotshard-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>hotshard-aeron-peer</artifactId>
