@@ -15,6 +15,7 @@ Committing only after a further record in the log was rejected by reasoning: tha
 **Cost.** A second fdatasync in each commit of a shard with one replica, which was not timed. Other shards write nothing more. The file has
 format version 1, and is optional.
 
-**Limits.** The entry is still lost; no other copy exists. The loss goes unnoticed if `durable-end` is damaged or restored too.
+**Limits.** The entry is still lost; no other copy exists. The loss goes unnoticed if `durable-end` is damaged or restored too. No record on that disk can prevent this: if every sector that the last commit wrote
+is lost, the disk equals that of a power loss before the commit, after which the replica must start. A further record only adds a sector to that set.
 
 **Test.** `SoleVoterDamageTest`.

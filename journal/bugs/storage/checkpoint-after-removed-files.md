@@ -8,6 +8,6 @@ although it should keep its rows until a majority of others stores them.
 **Cause.** Removed files count as a disk without space. `CheckpointScheduler` then deleted spare segments, or read the log to plan
 an incremental checkpoint.
 
-**Fix.** It starts nothing once the removal is known. A task between the removal and its detection still reopens the replica.
+**Fix.** It starts nothing once the removal is known. [Another fix](disk-task-before-detected-removal.md) covers a task between the removal and its detection.
 
 **Test.** `DamagedReplicaTest.keepsRowsInMemoryIfFilesOfMajorityAreRemoved`; three of its eight cases failed before.

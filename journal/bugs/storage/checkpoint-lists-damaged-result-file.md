@@ -21,3 +21,7 @@
 **A regression of this fix**, found by a model's independent test: after 60 s of read errors on all nodes, replicas reopened without a permit, and the shard then needed `recover`. With one follower down, errors on the leader alone stopped it.
 Release 0.4.0 does not reopen for read errors. Now only a sole replica does. Before cluster version 3, one of several replicas therefore takes no checkpoint while such a file stays unreadable, until its node restarts.
 The tests are `ResultFileRepairTest.keepsServingWithUnreadableFileWhileAFollowerIsDown`, and the expected failure `rewritesUnreadableFileInClusterVersion2`, which was an ordinary case before.
+
+**A second regression**, found by a model's independent test of the core: during read errors on all of its files, a sole replica closed after 60 s and could not reopen, so it served nothing, and gave up the intact rows in its memory.
+`ReplayInputVerifier` now reads the checkpoint and the log first, and repeats that once a minute while it fails. A fault that starts between that read and the reopening still closes the replica.
+The tests are `ResultFileRepairTest.keepsSoleReplicaOpenWhileItsReplayCannotReadAFile` and `reproductions/found/quorums/sole-replica-closes-during-read-fault`.

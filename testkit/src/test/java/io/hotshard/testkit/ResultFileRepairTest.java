@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -72,6 +73,36 @@ final class ResultFileRepairTest {
 
         assertEquals(1, leader.getOpenCount());
         assertTrue(cluster.getShards().getFirst().findLeader() != null, cluster::describeShards);
+    }
+
+    @ParameterizedTest(name = "namePrefix={0}")
+    @ValueSource(strings = {"log-", "rows-", "checkpoint"})
+    void keepsSoleReplicaOpenWhileItsReplayCannotReadAFile(String namePrefix) throws IOException {
+        writeResultFiles(1, ClusterVersions.V3);
+        writeCheckpoint();
+        ReplicaHost host = getLeader();
+        List<String> listedNames = host.getFiles().listFiles();
+        DirectCall request = createIncrement(0);
+        request.sendTo(host).awaitCount();
+        for (int count = 1; count < WRITE_COUNT; count++) {
+            createIncrement(0).sendTo(host).awaitCount();
+        }
+        cluster.runFor(1_000);
+        for (String name : host.getFiles().listFiles()) {
+            if (name.startsWith(namePrefix) || (name.startsWith("results-") && !listedNames.contains(name))) {
+                host.getFiles().failReads(name);
+            }
+        }
+        DirectCall retry = request.sendTo(host);
+        cluster.runFor(50);
+        requireState(!retry.hasResult(), "the retry has read no result file");
+
+        cluster.runFor(200_000);
+
+        assertEquals(1, host.getOpenCount());
+        assertEquals(
+                2 * WRITE_COUNT + PADDED_WRITE_COUNT + 1,
+                createIncrement(0).sendTo(host).awaitCount());
     }
 
     @Test

@@ -41,6 +41,7 @@ public final class CheckpointedShardStore implements ShardStore {
     private final CopySizes sizes;
     private final SpillingResultStore results;
     private final ResultFileVerifier verifier;
+    private final ReplayInputVerifier replayInputVerifier;
     private final boolean wasDamaged;
     /** The files of a damaged checkpoint, which are kept until a new one is durable. */
     private final List<SharedFile> damagedFiles;
@@ -67,6 +68,7 @@ public final class CheckpointedShardStore implements ShardStore {
         this.sizes = CopySizes.fromMemoryBudget(resultMemoryBytes);
         this.results = new SpillingResultStore(disk, allocator, resultMemoryBytes, hashSeed);
         this.verifier = new ResultFileVerifier(disk);
+        this.replayInputVerifier = new ReplayInputVerifier(disk);
         this.wasDamaged = recovery.foundDamage();
         this.damagedFiles = new ArrayList<>(adoptFiles(disk, recovery.damagedFileNames()));
         this.rows = recovery.rows();
@@ -338,7 +340,8 @@ public final class CheckpointedShardStore implements ShardStore {
                         && results.streamFiles()
                                         .mapToInt(ResultFile::getReadErrorCount)
                                         .sum()
-                                >= READ_ERRORS_PER_REPLAY);
+                                >= READ_ERRORS_PER_REPLAY
+                        && replayInputVerifier.pollVerification(durableCheckpoint));
     }
 
     private boolean isUnlistedFailedFile(ResultFile file) {

@@ -87,7 +87,7 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns whether a read has failed in a result file that the checkpoint does not list. No new one is published then. */
     boolean hasUnlistedFailedFile();
 
-    /** Returns whether result files are damaged, and a reopening would write all of them again from the log. Lasting read errors count as damage only with includesReadErrors. */
+    /** Returns whether result files are damaged, and a reopening would write all of them again from the log. Lasting read errors count as damage only with includesReadErrors, and only once the checkpoint and the log have proved readable. Call it about once a second. */
     boolean needsRepairByReplay(boolean includesReadErrors);
 
     /** Frees the memory. No disk task may be running. */

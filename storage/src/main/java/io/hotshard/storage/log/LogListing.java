@@ -30,6 +30,11 @@ public record LogListing(boolean hasSegments, List<String> abandonedFileNames) {
         }
     }
 
+    /** Blocks. */
+    public static List<String> listSegmentNames(FileSystem files) throws IOException {
+        return files.listFiles().stream().filter(LogFiles::isSegmentName).toList();
+    }
+
     /** Returns the files that {@link Log#keepSuffix} has written. */
     public List<String> listAbandonedSuffixNames() {
         return abandonedFileNames.stream()
