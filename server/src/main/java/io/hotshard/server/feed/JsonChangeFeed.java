@@ -45,6 +45,9 @@ public final class JsonChangeFeed implements AutoCloseable {
     /** The selected tables that no version has declared since this feed's start. */
     private final Map<Integer, String> removedTableNamesById = new HashMap<>();
 
+    /** The latest declaration of each table that a version has declared since this feed's start. */
+    private final Map<Integer, Table<?>> declaredTablesById = new HashMap<>();
+
     private final EncodedChangeFeed feed;
     private long version;
 
@@ -133,9 +136,11 @@ public final class JsonChangeFeed implements AutoCloseable {
 
     private void setTables(Catalog catalog, ChangeJsonWriter output) {
         for (Table<?> table : catalog.getTables()) {
-            output.setTable(table, catalog.getHistory());
+            declaredTablesById.put(table.getId(), table);
             removedTableNamesById.remove(table.getId());
         }
+        // A version that this feed has skipped can have appended fields to a table that catalog no longer declares.
+        declaredTablesById.values().forEach(table -> output.setTable(table, catalog.getHistory()));
     }
 
     /** The history does not say how a table's keys are formatted. */

@@ -19,23 +19,28 @@ import io.hotshard.client.Change;
 import io.hotshard.client.ChangeFeed;
 import io.hotshard.client.ChangeFeedOptions;
 import io.hotshard.client.ChangePage;
+import io.hotshard.client.EncodedChangeFeed;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.UnreadableShard;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.protocol.json.ChangeJsonWriter;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.deploy.TableResolver;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.Tables;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -371,13 +376,7 @@ final class ChangeFeedTest {
     @Test
     void continuesACursorWithATableThatARollbackHasRemoved() throws IOException, InterruptedException {
         startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
-        Path jar = CounterJar.BASE
-                .replaceCode(
-                        "return List.of(COUNTERS);",
-                        "return List.of(COUNTERS, COPIES); }"
-                                + " static final Table<Counter> COPIES = Table.defineLendable(2, \"copies\", KIND, Counter.class); static {")
-                .insertCode("incrementEnd", "context.put(Counters.COPIES, old);")
-                .buildJar(directory);
+        Path jar = addCopiesTable(CounterJar.BASE).buildJar(directory);
         CommandRunner.runCommand(0, "deploy", "--cluster", getClusterFilePath(), jar.toString());
         String fields = "'tables':['counters','copies'],'exitWhenIdle':true";
         String earlyFields = appendLastCursor(fields, requestChanges(fields));
@@ -396,6 +395,57 @@ final class ChangeFeedTest {
         for (String continuedFields : List.of(earlyFields, nextFields)) {
             assertTrue(requestChanges(continuedFields).body().anyMatch(line -> line.contains("\"table\":\"copies\"")));
         }
+    }
+
+    @Test
+    void writesTheAppendedFieldOfATableThatWasRemovedWhileTheFeedLagged() throws IOException, InterruptedException {
+        startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
+        deployJar(addCopiesTable(CounterJar.BASE));
+        String cursor = MAPPER.readTree(requestChanges("'tables':['copies'],'exitWhenIdle':true")
+                        .body()
+                        .toList()
+                        .getLast())
+                .required("cursor")
+                .asText();
+        JsonChangeFeed.Declarations initial = TableResolver.loadRunningDeclarations(cluster.file);
+        CounterJar appended = CounterJar.BASE.appendField("long", "limit", "7L");
+        deployJar(addCopiesTable(appended));
+        incrementCounter(1);
+        incrementCounter(1);
+        deployJar(appended);
+
+        var lines = new ByteArrayOutputStream();
+        try (HotshardClient adminClient = HotshardClient.connect(cluster.file.withPrivilegedToken());
+                JsonChangeFeed feed = new JsonChangeFeed(
+                        adminClient,
+                        minVersion -> minVersion == 0 ? initial : TableResolver.loadRunningDeclarations(cluster.file),
+                        List.of("copies"),
+                        new ChangeFeedOptions(false, cursor, null, false, true),
+                        EncodedChangeFeed.DEFAULT_BUFFER_BYTES,
+                        null)) {
+            feed.writePages(new ChangeJsonWriter(lines, false), null);
+        }
+
+        String body = lines.toString(StandardCharsets.UTF_8);
+        assertTrue(body.contains("\"limit\":7"), body);
+    }
+
+    private static CounterJar addCopiesTable(CounterJar jar) {
+        return jar.replaceCode(
+                        "return List.of(COUNTERS);",
+                        "return List.of(COUNTERS, COPIES); }"
+                                + " static final Table<Counter> COPIES = Table.defineLendable(2, \"copies\", KIND, Counter.class); static {")
+                .insertCode("incrementEnd", "context.put(Counters.COPIES, old);");
+    }
+
+    private void deployJar(CounterJar jar) throws IOException {
+        CommandRunner.runCommand(
+                0,
+                "deploy",
+                "--cluster",
+                getClusterFilePath(),
+                "--allow-removals",
+                jar.buildJar(directory).toString());
     }
 
     private static String appendLastCursor(String fields, HttpResponse<Stream<String>> response) throws IOException {
