@@ -223,9 +223,11 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
 - [The manual's `isolate` before a restore was refused](bugs/backup/isolate-before-restore.md)
 - [The archive listed times that needed a stopped borrower of another slice](bugs/backup/listed-time-needs-stopped-borrower.md)
+- [An S3 listing that ended after its headers was not retried](bugs/backup/listing-without-body-is-not-retried.md)
 - [An outdated directory ended an abandonment](bugs/backup/outdated-directory-ends-abandonment.md)
 - [A brief read fault made a worker prune the last restorable time](bugs/backup/read-fault-prunes-last-time.md)
 - [An archive accepted a recreated cluster after a recovery of shard 0](bugs/backup/recovered-shard-hides-recreated-cluster.md)
+- [A cluster that was created again erased the archive's isolations](bugs/backup/recreated-cluster-erases-isolations.md)
 - [A backup did not restore into a cluster with the same options](bugs/backup/restore-exceeds-shard-memory.md)
 - [A backup did not fit an equal cluster whose replicas were placed differently](bugs/backup/restore-ignores-placement.md)
 - [The restore of a cut needed memory for deleted rows](bugs/backup/restore-loads-deleted-rows.md)
@@ -410,6 +412,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Kafka slices waited silently for slice 0 after an upgrade](bugs/feed/kafka-slices-wait-after-upgrade.md)
 - [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
 - [An upgrade of the Kafka plugin turned large rows into Base64](bugs/feed/kafka-upgrade-turns-json-into-base64.md)
+- [A lagging feed omitted a field of a table that was later removed](bugs/feed/lagging-feed-omits-field-of-removed-table.md)
 - [256 later moves expired a cursor whose log was retained](bugs/feed/later-moves-expire-a-cursor.md)
 - [A lent row of another table stopped the feed](bugs/feed/loan-of-other-table-stops-the-feed.md)
 - [A default nginx withheld the end of a page](bugs/feed/nginx-buffers-the-feed.md)

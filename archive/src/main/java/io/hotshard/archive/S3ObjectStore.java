@@ -122,9 +122,10 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
     public List<String> listNames(String directory) throws IOException {
         String directoryKey = prefix + directory + "/";
         try {
-            // The SDK takes a truncated response for invalid XML.
+            // The SDK takes a truncated response for invalid XML, and throws UncheckedIOException if it has no body.
             return retryRequest(
-                    failure -> failure instanceof SdkClientException && !isTimeoutOrInterrupt(failure),
+                    failure -> (failure instanceof SdkClientException || failure instanceof UncheckedIOException)
+                            && !isTimeoutOrInterrupt(failure),
                     () -> client
                             .listObjectsV2Paginator(request ->
                                     request.bucket(bucket).prefix(directoryKey).delimiter("/"))
@@ -149,11 +150,11 @@ record S3ObjectStore(S3Client client, Location location, String bucket, String p
         }
     }
 
-    private static <T> T retryRequest(Predicate<SdkException> isTransient, Supplier<T> request) {
+    private static <T> T retryRequest(Predicate<RuntimeException> isTransient, Supplier<T> request) {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 return request.get();
-            } catch (SdkException e) {
+            } catch (SdkException | UncheckedIOException e) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !isTransient.test(e)) {
                     throw e;
                 }

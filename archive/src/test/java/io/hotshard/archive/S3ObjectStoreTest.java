@@ -41,6 +41,7 @@ final class S3ObjectStoreTest {
     private HttpServer server;
     private S3ObjectStore store;
     private volatile byte[] body = CONTENT;
+    private volatile int truncatedBodyPercent = 50;
     private volatile Predicate<String> isFailingPath = _ -> false;
 
     /** With HTTP_OK, the response ends before its declared length. */
@@ -114,8 +115,10 @@ final class S3ObjectStoreTest {
         assertTrue(store.createObject(OBJECT_NAME, CONTENT));
     }
 
-    @Test
-    void repeatsATruncatedListing() throws IOException {
+    @ParameterizedTest(name = "sentPercent={0}")
+    @ValueSource(ints = {0, 50})
+    void repeatsATruncatedListing(int sentPercent) throws IOException {
+        truncatedBodyPercent = sentPercent;
         failureStatusCode = HttpURLConnection.HTTP_OK;
         failFirstRequest();
         body = "<ListBucketResult><Contents><Key>log/1</Key></Contents></ListBucketResult>"
@@ -143,7 +146,7 @@ final class S3ObjectStoreTest {
                 return;
             }
             exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
-            exchange.getResponseBody().write(body, 0, fails ? body.length / 2 : body.length);
+            exchange.getResponseBody().write(body, 0, fails ? body.length * truncatedBodyPercent / 100 : body.length);
             exchange.getResponseBody().flush();
         }
     }

@@ -5,13 +5,16 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.archive.ApplicationSource;
 import io.hotshard.cluster.archive.Archive;
+import io.hotshard.cluster.archive.ArchiveCut;
 import io.hotshard.cluster.archive.ArchiveOptions;
 import io.hotshard.cluster.archive.ArchiveStatus.Interval;
 import io.hotshard.cluster.archive.ArchiveWorker;
+import io.hotshard.cluster.archive.StalledWorkerException;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage.ReadArchive;
 import io.hotshard.cluster.controller.Command;
@@ -52,6 +55,29 @@ final class ArchiveShardLifecycleTest extends SpareShardFixture {
 
     /** The metric's value in a worker's last request to shard 0. */
     private long reportedTimeMs;
+
+    @Test
+    void keepsIsolationsWhenTheClusterIsCreatedAgain() throws IOException {
+        isolateOnReservedNodes();
+        try (ArchiveWorker worker = startWorker()) {
+            runWorkerRounds(worker, 4);
+        }
+
+        try (SimulatedCluster recreated =
+                new SimulatedCluster(2, new CounterApplication(), test.cluster.getOptions())) {
+            recreated.runFor(test.events.getWallTimeMs() - EventQueue.START_WALL_TIME_MS + 10_000);
+            try (ArchiveWorker worker = archive.startWorker(
+                    new ScriptedCommand(recreated, ScriptedCommand.Interceptor.NONE),
+                    ArchiveOptions.createDefault(Slice.ALL, retentionMs),
+                    () -> new ApplicationSource.ApplicationFiles(0, Map.of()))) {
+                assertThrows(StalledWorkerException.class, () -> runWorkerRounds(worker, 10));
+            }
+        }
+
+        try (ArchiveCut cut = Archive.openArchive(archive.store).openCut(null, SimulatedArchive.READER)) {
+            assertEquals(1, cut.getIsolatedPartitions().size());
+        }
+    }
 
     @Test
     void archivesEveryTimeWhileTheNodesOfASpareShardAreStopped() throws IOException {

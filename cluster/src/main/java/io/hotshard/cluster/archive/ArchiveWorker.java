@@ -691,8 +691,8 @@ public final class ArchiveWorker implements AutoCloseable {
                 .filter(tail -> !endedTails.contains(tail))
                 .flatMap(tail -> tail.getSpareProof().findSpareVersion().stream())
                 .toList();
-        StreamCatalog nextCatalog = catalog.createCatalog(
-                IsolationList.formatEntries(logClient.getState()), pauses.listPauses(), spareVersions);
+        StreamCatalog nextCatalog =
+                catalog.createCatalog(listIsolations(endedTails), pauses.listPauses(), spareVersions);
         boolean isCheckpoint = isCheckpointDue || !hasWritten || !nextCatalog.equals(stored.catalog());
         checkpointSequence = isCheckpoint ? sequence : checkpointSequence;
         LogObject.Builder object = new LogObject.Builder(stream.objects(), stream.getLogName(sequence));
@@ -718,6 +718,14 @@ public final class ArchiveWorker implements AutoCloseable {
         }
         backfills.removeCompleteTails();
         sparePeriodLocator.recordObject(stored.sequence(), nextCatalog);
+    }
+
+    /** While the log of shard 0 does not continue, no later time is restorable, and the directory can be that of a recreated cluster. */
+    private List<String> listIsolations(List<ChainTail> endedTails) {
+        ChainTail tail = tailsByShardId.get(0);
+        return tail == null || endedTails.contains(tail) || failedShardIds.contains(0)
+                ? stored.catalog().isolatedPartitions()
+                : IsolationList.formatEntries(logClient.getState());
     }
 
     /**
