@@ -21,6 +21,10 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>connect-api</artifactId>
       <version>${kafka.version}</version>
@@ -75,8 +79,21 @@
               <artifactSet>
                 <includes>
                   <include>com.fasterxml.jackson.core:*</include>
+                  <include>io.hotshard:hotshard-api</include>
+                  <include>io.hotshard:hotshard-client</include>
+                  <include>io.hotshard:hotshard-protocol</include>
                 </includes>
               </artifactSet>
+              <filters>
+                <!-- The plugin uses the client only to parse cursors. -->
+                <filter>
+                  <artifact>io.hotshard:hotshard-client</artifact>
+                  <includes>
+                    <include>io/hotshard/client/core/FeedCursor*</include>
+                    <include>io/hotshard/client/core/WithheldPartitions*</include>
+                  </includes>
+                </filter>
+              </filters>
               <createDependencyReducedPom>false</createDependencyReducedPom>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">

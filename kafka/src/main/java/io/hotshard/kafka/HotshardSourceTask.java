@@ -27,14 +27,13 @@ public final class HotshardSourceTask extends SourceTask {
     /** Keeps the stored cursor of tables without changes from expiring. */
     private static final long IDLE_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long OFFSET_REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
     private ConnectorSettings settings;
     private RecordSizeLimit sizeLimit;
-    private long nextWarningNs = System.nanoTime();
     private ChangeStream stream;
     private SliceOffsets offsets;
-    private boolean canWriteRecords;
+    private long offsetRefreshTimeNs = System.nanoTime();
 
     /** That of the last returned page, or empty before the first. A null offset would delete the stored one. */
     private String cursor;
@@ -44,7 +43,6 @@ public final class HotshardSourceTask extends SourceTask {
     /** Until an offset is stored, a restart takes another snapshot, which would have no tombstones for the delivered rows. */
     private boolean awaitsFirstOffset;
 
-    private boolean hasSentCursor;
     private volatile boolean isTransactionPending;
     private volatile boolean hasDroppedCursor;
 
@@ -75,12 +73,7 @@ public final class HotshardSourceTask extends SourceTask {
                     + settings.topicPrefix() + "." + CURSOR_TOPIC + ", without which the worker stores no offset");
         }
         awaitsFirstOffset = awaitsFirstOffset && offsets.readCursor().isEmpty();
-        canWriteRecords = canWriteRecords || offsets.canWriteRecords();
-        if (!canWriteRecords && System.nanoTime() - nextWarningNs >= 0) {
-            LOGGER.warn("Slice {} waits until the task of slice 0 has stored an offset", settings.formatSlice());
-            nextWarningNs = System.nanoTime() + WARNING_INTERVAL_NS;
-        }
-        if (awaitsFirstOffset || !canWriteRecords) {
+        if (awaitsFirstOffset) {
             Thread.sleep(RETRY_DELAY_MS);
             return List.of();
         }
@@ -90,14 +83,12 @@ public final class HotshardSourceTask extends SourceTask {
         } catch (IOException e) {
             LOGGER.warn("Slice {} continues on the next node: {}", settings.formatSlice(), e.toString());
             Thread.sleep(RETRY_DELAY_MS);
-            // The other slices wait for the generation in this offset, and need none of this slice's shards.
-            return !hasSentCursor && settings.sliceIndex() == 0 && settings.sliceCount() > 1
-                    ? List.of(createCursorRecord())
-                    : List.of();
+            return List.of();
         }
         if (page.changes().isEmpty() && System.nanoTime() - cursorTimeNs < IDLE_CURSOR_INTERVAL_NS) {
             return List.of();
         }
+        refreshOffsetsIfDue();
         List<SourceRecord> records = new ArrayList<>();
         page.changes().forEach(change -> records.add(createChangeRecord(change)));
         if (cursor.isEmpty()) {
@@ -136,9 +127,17 @@ public final class HotshardSourceTask extends SourceTask {
         }
     }
 
+    /** Without transactions, Kafka does not fence the previous count's tasks, so a paused worker can store an offset late. */
+    private void refreshOffsetsIfDue() {
+        if (context.transactionContext() == null
+                && System.nanoTime() - offsetRefreshTimeNs >= OFFSET_REFRESH_INTERVAL_NS) {
+            offsets.refreshOtherOffsets();
+            offsetRefreshTimeNs = System.nanoTime();
+        }
+    }
+
     /** The record ends a transaction. */
     private SourceRecord createCursorRecord() {
-        hasSentCursor = true;
         SourceRecord record = createRecord(CURSOR_TOPIC, settings.formatSlice(), cursor);
         TransactionContext transactions = context.transactionContext();
         if (transactions != null) {

@@ -1,70 +1,73 @@
 package io.hotshard.kafka;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The offsets of one slice. Kafka keeps those of earlier slice counts, so each offset has a generation, which increases
- * whenever the count changes. The first slices of all counts determine it. A legacy offset, which release 0.4.0's plugin
- * writes, has none. It is resumed unless it is outdated, which means that another count has run since it was written.
+ * The offsets of one slice. Kafka keeps those of other slice counts, and a cursor is outdated if an overlapping slice of
+ * another count has run since it was stored. To show that, an offset lists its predecessors: the overlapping offsets that
+ * its task has read. A legacy offset, which release 0.4.0's plugin writes, has only a cursor. See
+ * journal/design/kafka-slice-offsets.md.
  */
 final class SliceOffsets {
     private static final String CURSOR_KEY = "cursor";
-    private static final String GENERATION_KEY = "generation";
-    private static final String LEGACY_CHECKSUM_KEY = "legacyChecksum";
-    private static final String OUTDATED_OFFSETS_KEY = "outdatedOffsets";
+    private static final String PREDECESSORS_KEY = "predecessors";
+
+    /** Of a greater count, only the first overlapping slice is read. All counts together have 8 million slices. */
+    private static final int MAX_FULLY_READ_SLICE_COUNT = 128;
+
+    /** @param predecessors the concatenated IDs, or null for a legacy offset */
+    private record StoredOffset(
+            Map<String, String> partition,
+            String cursor,
+            @Nullable String predecessors) {
+        static StoredOffset parseOffset(Map<String, String> partition, Map<String, Object> offset) {
+            return new StoredOffset(
+                    partition,
+                    String.valueOf(offset.get(CURSOR_KEY)),
+                    offset.get(PREDECESSORS_KEY) instanceof String text ? text : null);
+        }
+
+        /** The ID covers predecessors, so it differs after each change of the count, even if the cursor is the same. */
+        String formatId() {
+            CRC32C checksum = new CRC32C();
+            checksum.update((cursor + " " + predecessors).getBytes(StandardCharsets.UTF_8));
+            return "[" + partition.get("slice") + ":" + Long.toHexString(checksum.getValue()) + "]";
+        }
+
+        boolean isOutdatedBy(StoredOffset other) {
+            if (predecessors != null) {
+                return !predecessors.contains(other.formatId());
+            }
+            // The old plugin can have stored an identical offset after other has listed it, so positions must differ
+            // too.
+            return (other.predecessors == null || other.predecessors.contains(formatId()))
+                    && CursorOrder.isAhead(other.cursor, cursor);
+        }
+    }
 
     private final OffsetStorageReader reader;
     private final Map<String, String> partition;
-    private final Map<String, String> firstPartition;
-    private final long generation;
-    private final int sliceIndex;
 
-    /** Identifies this count's legacy offsets at the generation's start. The old plugin has written any other one since. */
-    private final String outdatedOffsets;
+    /** Those of the overlapping slices of other counts. */
+    private List<StoredOffset> otherOffsets = List.of();
 
-    /** Of the other counts' legacy offsets. It tells the next generation whether the old plugin has run since. */
-    private final long legacyChecksum;
+    private String predecessors = "";
 
     SliceOffsets(OffsetStorageReader reader, ConnectorSettings settings) {
+        this(reader, settings, ConnectorSettings.MAX_SLICE_COUNT);
+    }
+
+    SliceOffsets(OffsetStorageReader reader, ConnectorSettings settings, int maxSliceCount) {
         this.reader = reader;
-        sliceIndex = settings.sliceIndex();
-        partition = createPartition(sliceIndex, settings.sliceCount());
-        firstPartition = createPartition(0, settings.sliceCount());
-        List<Map<String, String>> firstPartitions = IntStream.rangeClosed(1, ConnectorSettings.MAX_SLICE_COUNT)
-                .mapToObj(sliceCount -> createPartition(0, sliceCount))
-                .toList();
-        Map<Map<String, String>, Map<String, Object>> offsets = reader.offsets(firstPartitions);
-        long maxGeneration = offsets.values().stream()
-                .mapToLong(SliceOffsets::parseGeneration)
-                .max()
-                .orElse(0);
-        Map<String, Object> firstOffset = offsets.get(firstPartition);
-        long totalChecksum = offsets.values().stream()
-                .mapToLong(SliceOffsets::computeLegacyChecksum)
-                .sum();
-        legacyChecksum = totalChecksum - computeLegacyChecksum(firstOffset);
-        // The old plugin overwrites the generation of the count that it runs, so an earlier one can be the highest.
-        boolean hasNewerLegacyOffset =
-                legacyChecksum != 0 && legacyChecksum != parseNumber(firstOffset, LEGACY_CHECKSUM_KEY);
-        boolean isLatestCount =
-                maxGeneration > 0 && parseGeneration(firstOffset) == maxGeneration && !hasNewerLegacyOffset;
-        generation = isLatestCount ? maxGeneration : maxGeneration + 1;
-        boolean followsRollback = isLegacy(firstOffset)
-                && offsets.values().stream()
-                        .noneMatch(offset -> parseGeneration(offset) == maxGeneration
-                                && parseNumber(offset, LEGACY_CHECKSUM_KEY) == totalChecksum);
-        if (generation == 1 || followsRollback) {
-            outdatedOffsets = "";
-        } else if (isLatestCount && firstOffset != null) {
-            outdatedOffsets = String.valueOf(firstOffset.get(OUTDATED_OFFSETS_KEY));
-        } else {
-            outdatedOffsets = readLegacyOffsetIds(reader, settings.sliceCount());
-        }
+        partition = createPartition(settings.sliceIndex(), settings.sliceCount());
+        loadOtherOffsets(listOverlappingPartitions(settings.sliceIndex(), settings.sliceCount(), maxSliceCount));
     }
 
     Map<String, String> getPartition() {
@@ -72,67 +75,54 @@ final class SliceOffsets {
     }
 
     Map<String, Object> createOffset(String cursor) {
-        return Map.of(
-                CURSOR_KEY,
-                cursor,
-                GENERATION_KEY,
-                generation,
-                LEGACY_CHECKSUM_KEY,
-                legacyChecksum,
-                OUTDATED_OFFSETS_KEY,
-                outdatedOffsets);
+        return Map.of(CURSOR_KEY, cursor, PREDECESSORS_KEY, predecessors);
     }
 
-    /** Returns an empty string if this generation has stored no cursor for the slice. */
+    /** Returns an empty string if the slice has no stored cursor, or an outdated one. */
     String readCursor() {
         Map<String, Object> offset = reader.offset(partition);
-        boolean isCurrent = isLegacy(offset)
-                ? !outdatedOffsets.contains(formatLegacyOffsetId(sliceIndex, offset))
-                : parseGeneration(offset) == generation;
-        return offset != null && isCurrent ? String.valueOf(offset.get(CURSOR_KEY)) : "";
+        if (offset == null) {
+            return "";
+        }
+        StoredOffset own = StoredOffset.parseOffset(partition, offset);
+        return otherOffsets.stream().anyMatch(own::isOutdatedBy) ? "" : own.cursor;
     }
 
-    /** Another slice's snapshot must wait until the first has stored the generation, or a task of another count would miss it. */
-    boolean canWriteRecords() {
-        return partition.equals(firstPartition)
-                || !readCursor().isEmpty()
-                || parseGeneration(reader.offset(firstPartition)) == generation;
+    /** Makes later offsets list what a task of the previous count has stored since this one started. */
+    void refreshOtherOffsets() {
+        if (!otherOffsets.isEmpty()) {
+            loadOtherOffsets(otherOffsets.stream().map(StoredOffset::partition).toList());
+        }
     }
 
-    private static String readLegacyOffsetIds(OffsetStorageReader reader, int sliceCount) {
-        List<Map<String, String>> partitions = IntStream.range(0, sliceCount)
-                .mapToObj(index -> createPartition(index, sliceCount))
-                .toList();
-        Map<Map<String, String>, Map<String, Object>> offsets = reader.offsets(partitions);
-        return IntStream.range(0, sliceCount)
-                .mapToObj(index -> formatLegacyOffsetId(index, offsets.get(partitions.get(index))))
-                .collect(Collectors.joining());
+    private void loadOtherOffsets(List<Map<String, String>> partitions) {
+        Map<Map<String, String>, Map<String, Object>> offsetsByPartition = reader.offsets(partitions);
+        List<StoredOffset> offsets = new ArrayList<>();
+        for (Map<String, String> otherPartition : partitions) {
+            Map<String, Object> offset = offsetsByPartition.get(otherPartition);
+            if (offset != null) {
+                offsets.add(StoredOffset.parseOffset(otherPartition, offset));
+            }
+        }
+        otherOffsets = offsets;
+        predecessors = offsets.stream().map(StoredOffset::formatId).collect(Collectors.joining());
     }
 
-    /** Returns an empty string for any other offset. */
-    private static String formatLegacyOffsetId(int sliceIndex, @Nullable Map<String, Object> offset) {
-        return isLegacy(offset) ? "[" + sliceIndex + ":" + computeLegacyChecksum(offset) + "]" : "";
+    /** Slice I/N has the hashes from the fraction I/N to (I+1)/N of their range. */
+    private static List<Map<String, String>> listOverlappingPartitions(int index, int count, int maxSliceCount) {
+        List<Map<String, String>> partitions = new ArrayList<>();
+        for (int otherCount = 1; otherCount <= maxSliceCount; otherCount++) {
+            int firstIndex = index * otherCount / count;
+            int lastIndex =
+                    otherCount > MAX_FULLY_READ_SLICE_COUNT ? firstIndex : ((index + 1) * otherCount - 1) / count;
+            for (int otherIndex = firstIndex; otherCount != count && otherIndex <= lastIndex; otherIndex++) {
+                partitions.add(createPartition(otherIndex, otherCount));
+            }
+        }
+        return partitions;
     }
 
     private static Map<String, String> createPartition(int sliceIndex, int sliceCount) {
         return Map.of("slice", sliceIndex + "/" + sliceCount);
-    }
-
-    private static long parseGeneration(@Nullable Map<String, Object> offset) {
-        return parseNumber(offset, GENERATION_KEY);
-    }
-
-    private static long parseNumber(@Nullable Map<String, Object> offset, String key) {
-        return offset != null && offset.get(key) instanceof Number number ? number.longValue() : 0;
-    }
-
-    private static boolean isLegacy(@Nullable Map<String, Object> offset) {
-        return offset != null && parseGeneration(offset) == 0;
-    }
-
-    private static long computeLegacyChecksum(@Nullable Map<String, Object> offset) {
-        return offset != null && isLegacy(offset)
-                ? String.valueOf(offset.get(CURSOR_KEY)).hashCode()
-                : 0;
     }
 }

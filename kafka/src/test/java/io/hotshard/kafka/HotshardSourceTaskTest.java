@@ -25,7 +25,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -53,6 +55,7 @@ final class HotshardSourceTaskTest {
     private Path directory;
 
     private Map<String, Object> storedOffset = Map.of("cursor", "first");
+    private final AtomicLong lastPosition = new AtomicLong();
 
     @Test
     void returnsOnlyWholePagesWhoseLastRecordAdvancesTheOffset() throws Exception {
@@ -173,9 +176,8 @@ final class HotshardSourceTaskTest {
                 "1/2 [resumed]",
                 "0/1 [snapshot]",
                 "0/1 [resumed]",
-                "1/2 []",
-                "0/2 [snapshot]",
                 "1/2 [snapshot]",
+                "0/2 [snapshot]",
                 "1/2 [resumed]",
                 "0/2 [resumed]");
     }
@@ -197,7 +199,7 @@ final class HotshardSourceTaskTest {
         storeLegacyOffsets(offsetsByPartition, "0/2", "1/2");
         assertFirstCursors(offsetsByPartition, "0/1 [snapshot]", "0/2 [snapshot]", "0/2 [resumed]", "1/2 [snapshot]");
 
-        offsetsByPartition.put(Map.of("slice", slice), Map.of("cursor", "afterRollback"));
+        storeLegacyOffsets(offsetsByPartition, slice);
 
         assertFirstCursors(offsetsByPartition, "0/2 [resumed]", "1/2 [resumed]", "1/2 [resumed]");
     }
@@ -209,9 +211,20 @@ final class HotshardSourceTaskTest {
 
         storeLegacyOffsets(offsetsByPartition, "0/1");
 
-        assertFirstCursors(
-                offsetsByPartition, "1/2 []", "0/2 [snapshot]", "1/2 [snapshot]", "0/2 [resumed]", "1/2 [resumed]");
+        assertFirstCursors(offsetsByPartition, "1/2 [snapshot]", "0/2 [snapshot]", "0/2 [resumed]", "1/2 [resumed]");
         offsetsByPartition.remove(Map.of("slice", "0/1"));
+        assertFirstCursors(offsetsByPartition, "1/2 [resumed]", "0/2 [resumed]");
+    }
+
+    @Test
+    void resumesAfterASecondRollbackOfThePluginOfOneSlice() throws Exception {
+        Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
+        assertFirstCursors(offsetsByPartition, "0/2 [snapshot]", "1/2 [snapshot]");
+        storeLegacyOffsets(offsetsByPartition, "0/1");
+        assertFirstCursors(offsetsByPartition, "0/2 [snapshot]", "1/2 [snapshot]");
+
+        storeLegacyOffsets(offsetsByPartition, "0/2");
+
         assertFirstCursors(offsetsByPartition, "1/2 [resumed]", "0/2 [resumed]");
     }
 
@@ -247,19 +260,26 @@ final class HotshardSourceTaskTest {
         }
     }
 
-    private static void storeLegacyOffsets(Map<Object, Map<String, Object>> offsetsByPartition, String... slices) {
+    private void storeLegacyOffsets(Map<Object, Map<String, Object>> offsetsByPartition, String... slices) {
         for (String slice : slices) {
-            offsetsByPartition.put(Map.of("slice", slice), Map.of("cursor", "stored"));
+            offsetsByPartition.put(Map.of("slice", slice), Map.of("cursor", createNextCursor(slice)));
         }
+    }
+
+    private String createNextCursor(String slice) {
+        return SliceOffsetsTest.formatCursor(slice, lastPosition.incrementAndGet());
     }
 
     /** Each of expectedCursors starts with the slice whose task runs next. */
     private void assertFirstCursors(Map<Object, Map<String, Object>> offsetsByPartition, String... expectedCursors)
             throws Exception {
+        Map<Object, String> labelsByCursor = new ConcurrentHashMap<>();
         HttpServer node =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
                     String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-                    String cursor = request.contains("snapshotCursorOnly") ? "snapshot" : "resumed";
+                    String cursor = createNextCursor(
+                            new ObjectMapper().readTree(request).path("slice").asText("0/1"));
+                    labelsByCursor.put(cursor, request.contains("snapshotCursorOnly") ? "snapshot" : "resumed");
                     exchange.sendResponseHeaders(200, 0);
                     exchange.getResponseBody()
                             .write(("{\"type\":\"CURSOR\",\"cursor\":\"" + cursor + "\"}\n")
@@ -272,7 +292,10 @@ final class HotshardSourceTaskTest {
             List<String> firstCursors = new ArrayList<>();
             for (String expected : expectedCursors) {
                 String slice = expected.substring(0, expected.indexOf(' '));
-                firstCursors.add(slice + " " + pollSliceOnce(slice, offsetsByPartition));
+                firstCursors.add(slice + " "
+                        + pollSliceOnce(slice, offsetsByPartition).stream()
+                                .map(labelsByCursor::get)
+                                .toList());
             }
             assertEquals(List.of(expectedCursors), firstCursors);
         } finally {
@@ -297,7 +320,7 @@ final class HotshardSourceTaskTest {
             writeClusterFile(List.of(getUrl(node)), null);
             Map<Object, Map<String, Object>> offsetsByPartition = new HashMap<>();
 
-            assertEquals(List.of(""), pollSliceOnce("0/2", offsetsByPartition));
+            assertEquals(List.of(), pollSliceOnce("0/2", offsetsByPartition));
             assertEquals(List.of("snapshot"), pollSliceOnce("1/2", offsetsByPartition));
         } finally {
             node.stop(0);
@@ -520,7 +543,8 @@ final class HotshardSourceTaskTest {
     private HotshardSourceTask startTask(List<String> nodeUrls, String caCertificate) throws IOException {
         writeClusterFile(nodeUrls, caCertificate);
         HotshardSourceTask task = new HotshardSourceTask();
-        task.initialize(new StoredCursorContext(partition -> storedOffset));
+        task.initialize(
+                new StoredCursorContext(partition -> partition.equals(Map.of("slice", "0/1")) ? storedOffset : null));
         task.start(createProperties(1));
         return task;
     }
