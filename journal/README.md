@@ -53,6 +53,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Loans of intervals, and the order of transaction IDs](design/interval-loans.md)
 - [Named states and invariants in loans, moves and links](design/invariant-checks.md)
 - [A jar behaves in a node as on the class path](design/jar-loading.md)
+- [Which Kafka offset is current after a change of the slice count](design/kafka-slice-offsets.md)
 - [Four known issues that became limits](design/limits-after-a-disaster.md)
 - [One cycle for a hot leader's packets](design/loan-cycle.md)
 - [Optimistic loans from several owners](design/loans-from-several-owners.md)
@@ -406,7 +407,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A rollback of the Kafka plugin on one worker lost tombstones](bugs/feed/kafka-partial-rollback-loses-tombstones.md)
 - [A rollback and another upgrade of the Kafka plugin lost tombstones](bugs/feed/kafka-plugin-rollback-loses-tombstones.md)
 - [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)
-- [A second rollback of the Kafka plugin loses tombstones](bugs/feed/kafka-second-rollback-loses-tombstones.md)
+- [A second rollback of the Kafka plugin lost tombstones](bugs/feed/kafka-second-rollback-loses-tombstones.md)
 - [Kafka slices waited silently for slice 0 after an upgrade](bugs/feed/kafka-slices-wait-after-upgrade.md)
 - [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
 - [An upgrade of the Kafka plugin turned large rows into Base64](bugs/feed/kafka-upgrade-turns-json-into-base64.md)

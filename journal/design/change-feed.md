@@ -38,7 +38,7 @@ Checking the cursor's position as `LocalHistory` does was not enough. These case
 
 ## Kafka Connect
 
-The connector reads the HTTP route, so its plugin has only Jackson, and runs on a worker's Java 17. A page's changes carry the previous cursor as their offset, and a last record
+The connector reads the HTTP route, so its plugin has only Jackson and the [parser of cursors](kafka-slice-offsets.md), and runs on a worker's Java 17. A page's changes carry the previous cursor as their offset, and a last record
 the new one. Without transactions, a worker therefore stores a cursor only after the whole page. A page that ends early is discarded before it becomes records.
 `KafkaConnectTest` kills a real worker and restarts the node. The module is not in the release archive, so that `bin/hotshard` builds without downloading Kafka.
 

@@ -9,3 +9,5 @@
 **Cost.** Deleting the legacy offsets of only some of the other counts also starts a snapshot.
 
 **Test.** `HotshardSourceTaskTest.startsSnapshotForEarlierSliceCountAfterARollbackOfThePlugin`, and `reproductions/found/batches/count-change-after-plugin-rollback-replays-changes`.
+
+A [later design](../../design/kafka-slice-offsets.md) has replaced generations and this fix.

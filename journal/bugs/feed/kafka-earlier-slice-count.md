@@ -16,3 +16,5 @@ therefore behaves as before, since nothing says which count ran last.
 **Cost.** Without exactly-once settings, the other slices start one `offset.flush.interval.ms` later: at first, after a change of the count, and after the upgrade.
 
 **Test.** `HotshardSourceTaskTest.startsSnapshotAfterReturningToEarlierSliceCount`.
+
+A [later design](../../design/kafka-slice-offsets.md) has replaced generations and this fix.

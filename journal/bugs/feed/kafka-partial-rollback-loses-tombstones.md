@@ -9,3 +9,5 @@
 **Cost.** After a return to a count that 0.4.0's plugin ran last, an offset has about 15 more bytes for each slice.
 
 **Test.** `HotshardSourceTaskTest.resumesAfterARollbackOfThePluginOfOneSlice`, and `reproductions/found/connections/partial-plugin-rollback-loses-tombstones`.
+
+A [later design](../../design/kafka-slice-offsets.md) has replaced generations and this fix.

@@ -9,3 +9,5 @@
 **Cost.** Two more fields in an offset.
 
 **Test.** `HotshardSourceTaskTest.resumesAfterARollbackAndAnotherUpgradeOfThePlugin`.
+
+A [later design](../../design/kafka-slice-offsets.md) has replaced generations and this fix.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `HotshardSourceTaskTest.resumesASliceAfterAnUpgradeWithoutTheFirstSlice`.
+
+A [later design](../../design/kafka-slice-offsets.md) has replaced generations and this fix.
