@@ -188,6 +188,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A revoked token kept an operator's limits on its connection](bugs/access/revoked-token-on-public-route.md)
 - [Bodies of one-byte chunks without a token stalled a node](bugs/access/small-chunks.md)
 - [Valid clients that connected at once closed each other's connections](bugs/access/split-heads.md)
+- [A stream that was open during a restore delivered a table that its token forbids](bugs/access/stream-across-restore.md)
 - [TLS handshakes without a token had no limit](bugs/access/unlimited-handshakes.md)
 - [Scrapes that were never read failed other scrapes](bugs/access/unread-scrapes.md)
 

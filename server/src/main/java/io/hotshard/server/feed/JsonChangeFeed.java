@@ -42,8 +42,7 @@ public final class JsonChangeFeed implements AutoCloseable {
     private final DeclarationSource source;
     private final Catalog initialCatalog;
 
-    /** The selected tables that no version has declared since this feed's start. */
-    private final Map<Integer, String> removedTableNamesById = new HashMap<>();
+    private final Map<Integer, String> selectedTableNamesById = new HashMap<>();
 
     /** The latest declaration of each table that a version has declared since this feed's start. */
     private final Map<Integer, Table<?>> declaredTablesById = new HashMap<>();
@@ -66,7 +65,7 @@ public final class JsonChangeFeed implements AutoCloseable {
         int[] tableIds = new int[tableNames.size()];
         for (int index = 0; index < tableIds.length; index++) {
             tableIds[index] = requireTableId(initialCatalog, tableNames.get(index), options.cursor() != null);
-            removedTableNamesById.put(tableIds[index], tableNames.get(index));
+            selectedTableNamesById.put(tableIds[index], tableNames.get(index));
         }
         this.version = declarations.version();
         this.feed = client.openEncodedChangeFeed(tableIds, options, bufferBytes, pageLease);
@@ -136,20 +135,30 @@ public final class JsonChangeFeed implements AutoCloseable {
 
     private void setTables(Catalog catalog, ChangeJsonWriter output) {
         for (Table<?> table : catalog.getTables()) {
+            requireSelectedName(table);
             declaredTablesById.put(table.getId(), table);
-            removedTableNamesById.remove(table.getId());
         }
         // A version that this feed has skipped can have appended fields to a table that catalog no longer declares.
         declaredTablesById.values().forEach(table -> output.setTable(table, catalog.getHistory()));
     }
 
+    /** No deploy changes a table's name, but a restore replaces all declarations. The token was checked for the selected name. */
+    private void requireSelectedName(Table<?> table) {
+        String selectedName = selectedTableNamesById.get(table.getId());
+        if (selectedName != null && !selectedName.equals(table.getName())) {
+            throw new HotshardException(
+                    ErrorCode.HISTORY_LOST,
+                    Outcome.NOT_APPLIED,
+                    "a restore has given tableId=" + table.getId() + " of table '" + selectedName
+                            + "' to another table; start the feed again without a cursor");
+        }
+    }
+
     /** The history does not say how a table's keys are formatted. */
     private void requireDeclaration(ChangeReader change) {
-        if (!removedTableNamesById.isEmpty()
-                && change.getType() != ChangeType.RESET
-                && removedTableNamesById.containsKey(change.getTableId())) {
+        if (change.getType() != ChangeType.RESET && !declaredTablesById.containsKey(change.getTableId())) {
             throw new InvalidArgumentException("a rollback has removed table '"
-                    + removedTableNamesById.get(change.getTableId())
+                    + selectedTableNamesById.get(change.getTableId())
                     + "', whose changes follow the last cursor; deploy the table again, or omit it to skip them");
         }
     }

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.ChangeType;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.RequestId;
@@ -28,6 +29,7 @@ import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.deploy.TableResolver;
@@ -401,12 +403,7 @@ final class ChangeFeedTest {
     void writesTheAppendedFieldOfATableThatWasRemovedWhileTheFeedLagged() throws IOException, InterruptedException {
         startCluster(1, Transport.LOOPBACK, Map.of(), CounterJar.BASE.buildJar(directory));
         deployJar(addCopiesTable(CounterJar.BASE));
-        String cursor = MAPPER.readTree(requestChanges("'tables':['copies'],'exitWhenIdle':true")
-                        .body()
-                        .toList()
-                        .getLast())
-                .required("cursor")
-                .asText();
+        String cursor = requestCopiesCursor();
         JsonChangeFeed.Declarations initial = TableResolver.loadRunningDeclarations(cluster.file);
         CounterJar appended = CounterJar.BASE.appendField("long", "limit", "7L");
         deployJar(addCopiesTable(appended));
@@ -414,20 +411,55 @@ final class ChangeFeedTest {
         incrementCounter(1);
         deployJar(appended);
 
+        String body = readCopies(cursor, initial, TableResolver.loadRunningDeclarations(cluster.file));
+
+        assertTrue(body.contains("\"limit\":7"), body);
+    }
+
+    @Test
+    void refusesATableIdThatARestoreHasGivenToAnotherTable() throws IOException, InterruptedException {
+        startCluster(
+                1, Transport.LOOPBACK, Map.of(), addCopiesTable(CounterJar.BASE).buildJar(directory));
+        String cursor = requestCopiesCursor();
+        JsonChangeFeed.Declarations initial = TableResolver.loadRunningDeclarations(cluster.file);
+        deployJar(addCopiesTable(CounterJar.BASE.appendField("long", "limit", "7L")));
+        incrementCounter(1);
+        Path restoredJar = addCopiesTable(CounterJar.BASE)
+                .replaceCode("\"copies\"", "\"notes\"")
+                .buildJar(directory);
+        var restored = new JsonChangeFeed.Declarations(
+                TableResolver.loadRunningDeclarations(cluster.file).version(),
+                LoadedApplication.loadJar(Files.readAllBytes(restoredJar), 0).catalog());
+
+        HotshardException error = assertThrows(HotshardException.class, () -> readCopies(cursor, initial, restored));
+
+        assertEquals(ErrorCode.HISTORY_LOST, error.getErrorCode());
+    }
+
+    private String requestCopiesCursor() throws IOException, InterruptedException {
+        return MAPPER.readTree(requestChanges("'tables':['copies'],'exitWhenIdle':true")
+                        .body()
+                        .toList()
+                        .getLast())
+                .required("cursor")
+                .asText();
+    }
+
+    /** Returns the lines of a stream that has started under initial, and has lagged until latest was running. */
+    private String readCopies(String cursor, JsonChangeFeed.Declarations initial, JsonChangeFeed.Declarations latest)
+            throws IOException, InterruptedException {
         var lines = new ByteArrayOutputStream();
         try (HotshardClient adminClient = HotshardClient.connect(cluster.file.withPrivilegedToken());
                 JsonChangeFeed feed = new JsonChangeFeed(
                         adminClient,
-                        minVersion -> minVersion == 0 ? initial : TableResolver.loadRunningDeclarations(cluster.file),
+                        minVersion -> minVersion == 0 ? initial : latest,
                         List.of("copies"),
                         new ChangeFeedOptions(false, cursor, null, false, true),
                         EncodedChangeFeed.DEFAULT_BUFFER_BYTES,
                         null)) {
             feed.writePages(new ChangeJsonWriter(lines, false), null);
         }
-
-        String body = lines.toString(StandardCharsets.UTF_8);
-        assertTrue(body.contains("\"limit\":7"), body);
+        return lines.toString(StandardCharsets.UTF_8);
     }
 
     private static CounterJar addCopiesTable(CounterJar jar) {
