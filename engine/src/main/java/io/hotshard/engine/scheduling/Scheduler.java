@@ -306,6 +306,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         int argumentBytes = row.getRemainingBytes();
         call.bindArguments(catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
         // The row belongs to the partition that scheduled it, whatever a later version selects.
-        call.partitionHash = header.homeHash();
+        call.selectedHomeHash = call.partitionHash;
+        call.partitionHash = call.usesSelectedHome ? call.selectedHomeHash : header.homeHash();
     }
 }
