@@ -13,6 +13,7 @@ import io.hotshard.api.PartitionId;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
@@ -48,10 +49,13 @@ import org.opentest4j.AssertionFailedError;
 final class HomeForwardingTest {
     record Visit(long accountId) {}
 
+    record ScheduledVisit(long accountId, ScheduledCall call) {}
+
     record Account(@PartitionId long accountId, int visitCount) {}
 
     private static final Table<Account> ACCOUNTS = Table.define(1, "accounts", TallyApplication.KIND, Account.class);
     private static final Visit VISIT = new Visit(100);
+    private static final long SCHEDULE_DELAY_MS = 5000;
 
     /** Each is deployed as soon as a shard has run the selector of the preceding version. */
     private final Queue<Catalog> nextCatalogs = new ArrayDeque<>();
@@ -195,24 +199,51 @@ final class HomeForwardingTest {
     @Test
     @ExpectedToFail(value = "a scheduled call stays in its earlier home", withExceptions = AssertionFailedError.class)
     void executesScheduledCallInTheHomeOfTheRunningVersion() {
+        scheduleVisits(List.of(VISIT));
+
+        cluster.deployCatalog(createCatalog(2, 1));
+        cluster.cluster.runFor(2 * SCHEDULE_DELAY_MS);
+
+        assertEquals(List.of(new Account(101, 1)), requests.exportTable(ACCOUNTS));
+    }
+
+    /** A cancellation in the new home finds no call there and stores nothing, so no later transfer could respect it. */
+    @Test
+    void executesNoScheduledCallInTheHomeThatHasCancelledIt() {
+        List<ScheduledVisit> visits =
+                scheduleVisits(LongStream.range(0, 64).mapToObj(Visit::new).toList());
+        TransactionFunction<ScheduledVisit, Empty> cancelVisit = TransactionFunction.define(
+                        "cancelVisit", ScheduledVisit.class, Empty.class)
+                .homeIn(TallyApplication.KIND, visit -> visit.accountId() + 1)
+                .writes((context, visit) -> {
+                    context.cancel(visit.call());
+                    return Result.ok();
+                });
+        cluster.deployCatalog(createCatalog(2, List.of(defineFunction(2, 1), cancelVisit)));
+
+        visits.forEach(visit -> requests.executeRequest(cancelVisit, visit));
+        assertTrue(
+                cluster.cluster.getEvents().getWallTimeMs() < visits.getFirst().call().timeMs());
+        cluster.cluster.runFor(2 * SCHEDULE_DELAY_MS);
+
+        assertEquals(List.of(), requests.exportTable(ACCOUNTS));
+    }
+
+    /** Deploys version 1, in which the home of a visit is its account. */
+    private List<ScheduledVisit> scheduleVisits(List<Visit> visits) {
         TransactionFunction<Visit, Account> countVisit = defineFunction(0, 0);
+        List<ScheduledVisit> scheduledVisits = new ArrayList<>();
         TransactionFunction<Visit, Empty> scheduleVisit = TransactionFunction.define(
                         "scheduleVisit", Visit.class, Empty.class)
                 .homeIn(TallyApplication.KIND, Visit::accountId)
                 .writes((context, visit) -> {
-                    context.schedule(context.getTimeMs() + 1000, countVisit, visit);
+                    ScheduledCall call = context.schedule(context.getTimeMs() + SCHEDULE_DELAY_MS, countVisit, visit);
+                    scheduledVisits.add(new ScheduledVisit(visit.accountId(), call));
                     return Result.ok();
                 });
-        cluster.deployCatalog(new Catalog(
-                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(countVisit, scheduleVisit)),
-                1,
-                FunctionMonitor.NONE));
-        requests.executeRequest(scheduleVisit, VISIT);
-
-        cluster.deployCatalog(createCatalog(2, 1));
-        cluster.cluster.runFor(10_000);
-
-        assertEquals(List.of(new Account(101, 1)), requests.exportTable(ACCOUNTS));
+        cluster.deployCatalog(createCatalog(1, List.of(countVisit, scheduleVisit)));
+        visits.forEach(visit -> requests.executeRequest(scheduleVisit, visit));
+        return scheduledVisits;
     }
 
     /** Returns a completed future. */
@@ -247,10 +278,11 @@ final class HomeForwardingTest {
     }
 
     private Catalog createCatalog(long version, long offset) {
-        return new Catalog(
-                new RequestIdentityTest.Version(List.of(ACCOUNTS), List.of(defineFunction(version, offset))),
-                version,
-                FunctionMonitor.NONE);
+        return createCatalog(version, List.of(defineFunction(version, offset)));
+    }
+
+    private static Catalog createCatalog(long version, List<TransactionFunction<?, ?>> functions) {
+        return new Catalog(new RequestIdentityTest.Version(List.of(ACCOUNTS), functions), version, FunctionMonitor.NONE);
     }
 
     /** The table is not lendable, so the function fails in any partition but its version's home. */

@@ -37,11 +37,6 @@ public final class DueCall extends TransactionCall {
     /** Identifies the share of the heap that the call uses while it is parked. */
     public int shareId;
 
-    /** The home that the running version selects, and whether the call executes there instead of in that of its row. */
-    public long selectedHomeHash;
-
-    public boolean usesSelectedHome;
-
     /** How many executions of this attempt have missed a row. */
     public int discardedExecutionCount;
 

@@ -112,13 +112,6 @@ final class DueCallExecutor {
                 parkCall(call);
                 return;
             }
-            if (status == Status.FAILED
-                    && call.selectedHomeHash != call.partitionHash
-                    && ownership.isServed(call.selectedHomeHash)) {
-                call.usesSelectedHome = true;
-                executeCall(call, catalog);
-                return;
-            }
             if (status == Status.INTERRUPTED) {
                 scheduler.repeatCall(call);
                 endCall(call);

@@ -306,7 +306,6 @@ public final class Scheduler implements ScheduledCallEncoder {
         int argumentBytes = row.getRemainingBytes();
         call.bindArguments(catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
         // The row belongs to the partition that scheduled it, whatever a later version selects.
-        call.selectedHomeHash = call.partitionHash;
-        call.partitionHash = call.usesSelectedHome ? call.selectedHomeHash : header.homeHash();
+        call.partitionHash = header.homeHash();
     }
 }
