@@ -222,8 +222,8 @@ final class HomeForwardingTest {
         cluster.deployCatalog(createCatalog(2, List.of(defineFunction(2, 1), cancelVisit)));
 
         visits.forEach(visit -> requests.executeRequest(cancelVisit, visit));
-        assertTrue(
-                cluster.cluster.getEvents().getWallTimeMs() < visits.getFirst().call().timeMs());
+        assertTrue(cluster.cluster.getEvents().getWallTimeMs()
+                < visits.getFirst().call().timeMs());
         cluster.cluster.runFor(2 * SCHEDULE_DELAY_MS);
 
         assertEquals(List.of(), requests.exportTable(ACCOUNTS));
@@ -282,7 +282,8 @@ final class HomeForwardingTest {
     }
 
     private static Catalog createCatalog(long version, List<TransactionFunction<?, ?>> functions) {
-        return new Catalog(new RequestIdentityTest.Version(List.of(ACCOUNTS), functions), version, FunctionMonitor.NONE);
+        return new Catalog(
+                new RequestIdentityTest.Version(List.of(ACCOUNTS), functions), version, FunctionMonitor.NONE);
     }
 
     /** The table is not lendable, so the function fails in any partition but its version's home. */

@@ -15,40 +15,63 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.client.FutureCallback;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.client.core.FunctionCall;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.protocol.CallFlags;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.TallyApplication.RawEntry;
 import io.hotshard.testkit.TallyApplication.Tally;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request's home record is on shard THIRD, whose expiry floor is above that of its home. Its row is on shard OWNER. */
+@ParameterizedClass(name = "clusterVersion={0}")
+@ValueSource(ints = {ClusterVersions.V2, ClusterVersions.V3})
 final class HomeRecordExpiryTest {
     private static final int RETENTION_MS = 16_000;
     private static final int REMAINING_RETENTION_MS = 1500;
     private static final int FLOOR_DIFFERENCE_MS = 8000;
     private static final int GIB = 1 << 30;
 
-    /** An entry's amount selects its home. */
-    @AutoClose
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            1,
-            TallyApplication.withHome(entry -> Math.max(entry.amount(), 0)),
-            new ClusterOptions(3, 3, 1, 2, 0.2, 0.2, Scenario.createShardOptions(RETENTION_MS, GIB, GIB)));
+    private final int clusterVersion;
 
-    private final ScriptedNetwork network = new ScriptedNetwork(cluster);
-    private final Requests requests = cluster.getRequests();
-    private final RawEntry entry = new RawEntry(findPartitionId(OWNER), findPartitionId(HOME));
+    @AutoClose
+    private final SimulatedCluster cluster;
+
+    private final ScriptedNetwork network;
+    private final Requests requests;
+    private final RawEntry entry;
+
+    /** An entry's amount selects its home. */
+    HomeRecordExpiryTest(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        cluster = new SimulatedCluster(
+                1,
+                new Catalog(TallyApplication.withHome(other -> Math.max(other.amount(), 0))),
+                new ClusterOptions(3, 3, 1, 2, 0.2, 0.2, Scenario.createShardOptions(RETENTION_MS, GIB, GIB)),
+                clusterVersion);
+        network = new ScriptedNetwork(cluster);
+        requests = cluster.getRequests();
+        entry = new RawEntry(findPartitionId(OWNER), findPartitionId(HOME));
+    }
 
     /** The stored result keeps the home's floor from catching up at once. */
     @BeforeEach
@@ -164,18 +187,58 @@ final class HomeRecordExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "HOME cannot tell a shorter retention from wrong clocks",
-            withExceptions = AssertionFailedError.class)
     void confirmsExpiryOnShardThatHadALongerRetention() {
         raiseRetention(HOME);
         cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
         RequestId requestId = createRequestId(0);
         cluster.runFor(RETENTION_MS + 1000);
 
+        if (clusterVersion < ClusterVersions.V3) {
+            // Release 0.4.0 cannot decode a RetentionRequest.
+            assertOutcomeIsUnknownAndRetryable(requestId);
+            return;
+        }
         assertError(
                 ErrorCode.REQUEST_EXPIRED,
                 requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get());
+    }
+
+    /** HOME learns of the short retention of the others, which had ended before the ID was created. */
+    @Test
+    void expiresNoIdUnderARetentionThatEndedBeforeIt() {
+        raiseRetention(HOME);
+        raiseRetention(OWNER);
+        cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
+        RequestId expiredId = createRequestId(0);
+        cluster.runFor(RETENTION_MS + 1000);
+        raiseRetention(THIRD);
+        if (clusterVersion >= ClusterVersions.V3) {
+            assertError(
+                    ErrorCode.REQUEST_EXPIRED,
+                    requests.submitCall(ADD_RAW_ENTRY, entry, expiredId).get());
+        }
+        cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
+        RequestId requestId = createRequestId(0);
+        cluster.runFor(RETENTION_MS + 1000);
+
+        ShardRange range = getHost(HOME).findStatus().ranges().owned().getFirst();
+        assertTrue(
+                requestConfirmation(range.firstHash(), requestId).getErrorCode().isRetryable());
+        assertNull(requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get().error());
+    }
+
+    /** Sends what any client with a token for writes can send. */
+    private HotshardException requestConfirmation(long firstHash, RequestId requestId) {
+        EncodedCall call = new EncodedCall(
+                CallFrame.CONFIRM_EXPIRY_FUNCTION_ID, Priority.NORMAL, false, firstHash, new byte[0], CallFlags.NONE);
+        CompletableFuture<Result<Tally>> reply = new CompletableFuture<>();
+        new SimulatedClient(cluster, cluster.getClientEndpoints().getFirst(), new SplittableRandom(1))
+                .submitCall(
+                        new FunctionCall<>(
+                                call, ADD_RAW_ENTRY.getResultCodec(), requestId, new FutureCallback<>(reply)),
+                        5000 * EventQueue.MS);
+        cluster.getEvents().runUntil(reply::isDone, Scenario.TIMEOUT_MS, () -> "the confirmation has no reply");
+        return (HotshardException) reply.exceptionNow();
     }
 
     /** Returns an ID that is below the floors of all shards but HOME, which is closed. The others have a raised retention. */

@@ -6,6 +6,7 @@ import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Moves hash ranges between shards, with their rows, request results and scheduled calls, while they are served. */
@@ -32,10 +33,11 @@ public final class MoveManager {
     private final ImageSender imageSender;
     private final ImageReceiver imageReceiver;
     private final ShardRestore restore;
+    private final RetentionExchange retentions;
     private final ShardLinks links;
     private long nextStepNs;
 
-    public MoveManager(MoveContext context) {
+    public MoveManager(MoveContext context, IntSupplier clusterVersion) {
         ownership = context.ownership();
         links = context.links();
         images = new RangeImages(context);
@@ -48,6 +50,7 @@ public final class MoveManager {
         imageReceiver = new ImageReceiver(context, cleaner, images, this::sendBroadcast);
         recovery = new RangeRecovery(context, exchange, destination, cleaner, imageReceiver);
         restore = new ShardRestore(context, source, destination, cleaner);
+        retentions = new RetentionExchange(context, clusterVersion);
     }
 
     public ShardRestore getRestore() {
@@ -107,6 +110,8 @@ public final class MoveManager {
             case MoveMessage.ClaimReport report -> handleClaimReport(senderShardId, report);
             case MoveMessage.ImageRequest request -> imageSender.handleRequest(senderShardId, request, nowNs);
             case MoveMessage.ImageChunk chunk -> imageReceiver.handleChunk(senderShardId, chunk);
+            case MoveMessage.RetentionRequest _ -> retentions.handleRequest(senderShardId);
+            case MoveMessage.RetentionReport report -> retentions.handleReport(report);
         }
     }
 
@@ -137,7 +142,9 @@ public final class MoveManager {
                         && cleaner.isIdle()
                         && imageSender.isIdle()
                         && !ownership.isRecovering()
-                ? Math.min(Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs()), images.getNextAgeCheckNs())
+                ? Math.min(
+                        Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs()),
+                        Math.min(images.getNextAgeCheckNs(), retentions.getNextSendNs()))
                 : nextStepNs;
     }
 
@@ -156,6 +163,7 @@ public final class MoveManager {
             handleMessage(parked.link(), parked.message(), nowNs);
         }
         exchange.sendRequests(nowNs);
+        retentions.sendDueRequests(nowNs);
         imageSender.continueTransfers(nowNs);
         while (!localMessages.isEmpty()) {
             handleBroadcast(links.getLocalShardId(), localMessages.removeFirst(), nowNs);
