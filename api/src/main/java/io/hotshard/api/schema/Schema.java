@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,8 +139,15 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
 
     /** Returns this schema as a release without home rules stored it. */
     public Schema removeHomes() {
+        return removeHomesExcept(Set.of());
+    }
+
+    public Schema removeHomesExcept(Set<String> functionNames) {
         return new Schema(
-                tables, functions.stream().map(FunctionSchema::removeHome).toList());
+                tables,
+                functions.stream()
+                        .map(function -> functionNames.contains(function.name()) ? function : function.removeHome())
+                        .toList());
     }
 
     /**

@@ -75,15 +75,15 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
         if (evidence == Evidence.DATA) {
             knownVersions.addAll(selectReplacedVersions(legacy, configuredVersions));
         }
-        Release release = legacy.engines().jar() == null
-                ? convertConfiguredRelease(configuredVersions, knownVersions)
-                : convertDeployedRelease(legacy);
         RetainedVersions retained = legacy.retainedVersions() == null
                 ? RetainedVersions.convertHistory(history)
                 : Documents.readBlob(legacy.retainedVersions(), RetainedVersions.class, parts);
         List<LegacyVersion> legacyVersions = retained.listLegacyVersions(knownVersions, runningVersions).stream()
                 .filter(version -> !wasDiscarded(version, history))
                 .toList();
+        Release release = legacy.engines().jar() == null
+                ? convertConfiguredRelease(configuredVersions, knownVersions, legacyVersions)
+                : convertDeployedRelease(legacy, legacyVersions);
         return Deployment.createRunning(
                 legacy.revision() + 1, release, LegacyVersions.writeVersions(legacyVersions, uploader));
     }
@@ -136,16 +136,20 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
     }
 
     /** All nodes have stopped, so the front ends can switch at once. A release that was only staged is dropped. */
-    private Release convertDeployedRelease(LegacyDeployment legacy) throws IOException {
+    private Release convertDeployedRelease(LegacyDeployment legacy, List<LegacyVersion> legacyVersions)
+            throws IOException {
         LegacyRelease running = legacy.engines();
         List<Schema> schemas = legacy.readSchemas(parts);
         ApplicationDescriptor application = describeApplication(running.jar(), schemas.get(running.schemaIndex()));
-        return new ApplicationHistory(schemas, List.of())
+        return new ApplicationHistory(
+                        RemovedFunctionHomes.appendHomes(schemas, application.schema(), legacyVersions, parts),
+                        List.of())
                 .createRelease(running.version(), application, Origin.COMMAND, uploader);
     }
 
     /** configuredVersions has one element for each node. A node whose jar conflicts with the selected one is refused later. */
-    private Release convertConfiguredRelease(List<Version> configuredVersions, Set<Version> knownVersions)
+    private Release convertConfiguredRelease(
+            List<Version> configuredVersions, Set<Version> knownVersions, List<LegacyVersion> legacyVersions)
             throws IOException, IncompatibleApplicationException {
         List<Candidate> configured = readCandidates(configuredVersions);
         List<Candidate> candidates = readCandidates(Stream.concat(configuredVersions.stream(), knownVersions.stream())
@@ -175,7 +179,10 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
         if (!problems.isEmpty()) {
             throw new IncompatibleApplicationException(application, problems);
         }
-        return history.createRelease(0, application, Origin.CONFIGURATION, uploader);
+        List<Schema> schemas =
+                RemovedFunctionHomes.appendHomes(history.schemas(), application.schema(), legacyVersions, parts);
+        return new ApplicationHistory(schemas, history.configuredIds())
+                .createRelease(0, application, Origin.CONFIGURATION, uploader);
     }
 
     /** Counts those of others whose data candidate would misread. */
@@ -212,13 +219,16 @@ public record DeploymentConverter(Blob.PartReader parts, Blob.PartWriter uploade
     /** Stored schemas lack the home rules. A jar that no longer loads keeps storedSchema, so that a deploy can replace it. */
     private ApplicationDescriptor describeApplication(@Nullable Blob jar, Schema storedSchema) throws IOException {
         try {
-            LoadedApplication loaded = jar == null
-                    ? LoadedApplication.loadFile(null)
-                    : LoadedApplication.loadJar(jar.readContent(parts), 0);
-            return ApplicationDescriptor.describeApplication(
-                    jar, loaded.catalog().getSchema().replaceKeyConstants(List.of(), false));
+            return ApplicationDescriptor.describeApplication(jar, loadSchema(jar, parts));
         } catch (ConfigurationException _) {
             return ApplicationDescriptor.describeApplication(jar, storedSchema);
         }
+    }
+
+    /** Returns the schema, with homes, of jar or of the bundled application. Throws ConfigurationException if it does not load. */
+    static Schema loadSchema(@Nullable Blob jar, Blob.PartReader parts) throws IOException {
+        LoadedApplication loaded =
+                jar == null ? LoadedApplication.loadFile(null) : LoadedApplication.loadJar(jar.readContent(parts), 0);
+        return loaded.catalog().getSchema().replaceKeyConstants(List.of(), false);
     }
 }

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the partitions and fingerprints under which legacy versions can have stored the result of one call. */
 final class LegacyIdentities {
@@ -33,6 +34,10 @@ final class LegacyIdentities {
     /** Whether the result can be of any release. */
     final boolean hasArrayHome;
 
+    /** Why the partitions or fingerprints of some version are missing, or null. */
+    @Nullable
+    HotshardException versionFailure;
+
     private final byte[] arguments;
 
     LegacyIdentities(int functionId, byte[] arguments, boolean hasArrayHome) {
@@ -40,6 +45,14 @@ final class LegacyIdentities {
         this.arguments = arguments;
         this.hasArrayHome = hasArrayHome;
         addFingerprint(arguments);
+    }
+
+    void runRecordingFailure(Runnable addition) {
+        try {
+            addition.run();
+        } catch (HotshardException e) {
+            versionFailure = e;
+        }
     }
 
     /** Runs the code of version and of its previous revision. Throws HotshardException if that cannot tell now. */

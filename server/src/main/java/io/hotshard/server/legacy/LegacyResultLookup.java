@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds {@link LegacyResults} by running the constructors and selectors of the legacy versions, and asking each partition
@@ -108,12 +109,13 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
         int flags = hasArrayHome ? CallFlags.LOOKUP : CallFlags.NONE;
         boolean mayRunReplacedVersion = hasArrayHome
                 && entries.stream().anyMatch(entry -> !entry.version().closed());
-        var _ = CompletableFuture.completedFuture(new LegacyIdentities(functionId, arguments, hasArrayHome))
-                .thenApplyAsync(identities -> createLookups(identities, catalog, requestId, flags), thread)
+        LegacyIdentities identities = new LegacyIdentities(functionId, arguments, hasArrayHome);
+        var _ = CompletableFuture.completedFuture(identities)
+                .thenApplyAsync(_ -> createLookups(identities, catalog, requestId, flags), thread)
                 .thenCompose(lookups -> mayRunReplacedVersion
                         ? confirmVersion(lookups, catalog.getVersion()).thenApply(_ -> lookups)
                         : CompletableFuture.completedFuture(lookups))
-                .thenCompose(lookups -> fetchReply(lookups.iterator(), requestId, NO_REPLY))
+                .thenCompose(lookups -> fetchReply(lookups.iterator(), requestId, NO_REPLY, identities.versionFailure))
                 .exceptionally(LegacyResultLookup::encodeFailure)
                 .thenAccept(onReply);
     }
@@ -124,7 +126,7 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
         EncodedCall lookup =
                 EncodedCall.createLegacyLookup(partitionHash, fingerprints).withFlags(CallFlags.LOOKUP);
         var _ = CompletableFuture.completedFuture(List.of(lookup).iterator())
-                .thenComposeAsync(lookups -> fetchReply(lookups, requestId, NO_REPLY), thread)
+                .thenComposeAsync(lookups -> fetchReply(lookups, requestId, NO_REPLY, null), thread)
                 .exceptionally(_ -> NO_REPLY)
                 .thenAccept(onReply);
     }
@@ -145,20 +147,24 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
 
     private List<EncodedCall> createLookups(
             LegacyIdentities identities, Catalog catalog, RequestId requestId, int flags) {
-        identities.addVersion(catalog);
+        identities.runRecordingFailure(() -> identities.addVersion(catalog));
         for (Entry entry : entries) {
             if (entry.coversRequest(identities.hasArrayHome, requestId.getTimestampMs())) {
-                Catalog version = entry.jar().loadCatalog();
-                FunctionSignature signature = version.findSignature(identities.functionId);
-                if (!entry.hasOnlyArrayHomes() || (signature != null && signature.mayChangeArrayHome())) {
-                    identities.addVersion(version);
-                }
+                identities.runRecordingFailure(() -> addEntry(identities, entry));
             }
         }
         return identities.partitionHashes.stream()
                 .map(partitionHash -> EncodedCall.createLegacyLookup(partitionHash, identities.fingerprints)
                         .withFlags(flags))
                 .toList();
+    }
+
+    private static void addEntry(LegacyIdentities identities, Entry entry) {
+        Catalog version = entry.jar().loadCatalog();
+        FunctionSignature signature = version.findSignature(identities.functionId);
+        if (!entry.hasOnlyArrayHomes() || (signature != null && signature.mayChangeArrayHome())) {
+            identities.addVersion(version);
+        }
     }
 
     /** The future fails if the shard of a lookup runs an earlier version, which could execute the request after that lookup. */
@@ -178,23 +184,34 @@ public final class LegacyResultLookup extends LegacyResults implements AutoClose
         }
     }
 
-    /** Returns the first matching result, or else a conflict, which shows that the request may have executed. */
+    /**
+     * Returns the first matching result, or else a conflict, which shows that the request may have executed. With a
+     * versionFailure, lookups are incomplete, so only the result of an execution is returned.
+     */
     private CompletableFuture<byte[]> fetchReply(
-            Iterator<EncodedCall> lookups, RequestId requestId, byte[] defaultReply) {
+            Iterator<EncodedCall> lookups,
+            RequestId requestId,
+            byte[] defaultReply,
+            @Nullable HotshardException versionFailure) {
         if (!lookups.hasNext()) {
-            return CompletableFuture.completedFuture(defaultReply);
+            return versionFailure == null
+                    ? CompletableFuture.completedFuture(defaultReply)
+                    : CompletableFuture.failedFuture(versionFailure);
         }
         return caller.forwardCall(lookups.next(), requestId)
                 .thenApply(LegacyResultLookup::encodeResult)
                 .exceptionallyCompose(failure -> switch (unwrapFailure(failure)) {
                     case CallException error
-                    when error.isFinal() -> CompletableFuture.completedFuture(encodeError(error));
+                    when error.isFinal() ->
+                        versionFailure == null
+                                ? CompletableFuture.completedFuture(encodeError(error))
+                                : fetchReply(lookups, requestId, defaultReply, versionFailure);
                     case CallException error
                     when error.getErrorCode() == ErrorCode.REQUEST_ID_CONFLICT ->
-                        fetchReply(lookups, requestId, encodeError(error));
+                        fetchReply(lookups, requestId, encodeError(error), versionFailure);
                     case CallException error
                     when error.getErrorCode() == ErrorCode.UNKNOWN_FUNCTION ->
-                        fetchReply(lookups, requestId, defaultReply);
+                        fetchReply(lookups, requestId, defaultReply, versionFailure);
                     default -> CompletableFuture.failedFuture(failure);
                 });
     }

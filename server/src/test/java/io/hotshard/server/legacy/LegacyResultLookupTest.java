@@ -92,6 +92,18 @@ final class LegacyResultLookupTest {
         assertTrue(lookup.mayHaveOtherHome(TICKETING.findSignature("purchaseSeats"), LAST_ID_MS));
     }
 
+    /** The missing jar can have stored the result of the other arguments elsewhere, so the conflict proves nothing. */
+    @Test
+    void findsResultInTheHomeOfAnotherVersionIfAJarIsMissing() {
+        loader = _ -> {
+            throw new IOException("no node has the part");
+        };
+        storeResult(2, TRANSFER_HEX + "0101");
+
+        assertEquals("result", describeReply(TRANSFER_HEX));
+        assertEquals("OVERLOADED UNKNOWN", describeReply("020408"));
+    }
+
     @ParameterizedTest(name = "isQuarantined={0}")
     @CsvSource({"true", "false"})
     void reportsUnknownOutcomeIfAConstructorCannotRunNow(boolean isQuarantined) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.schema.Schema;
 import io.hotshard.cluster.controller.Plan;
 import io.hotshard.cluster.deployment.ApplicationDescriptor;
+import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Blob;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Documents;
@@ -70,6 +71,31 @@ final class DeploymentConverterTest {
         reportHistory(List.of(storeVersion(CounterJar.BASE.addFunction("added", "")), first), first, first, first);
 
         assertEquals(first.jar(), convertSetting().engines().jar());
+    }
+
+    /** Only a function with a home in the history can be cancelled. */
+    @Test
+    void recordsHomeOfOnlyTheRemovedFunction() throws Exception {
+        CounterJar removedJar = CounterJar.BASE.addFunction("added", "");
+        Version first = storeVersion(CounterJar.BASE);
+        reportHistory(List.of(storeVersion(removedJar), first), first, first, first);
+
+        Release release = convertSetting().engines();
+
+        ApplicationHistory history = release.readHistory(this::readPart);
+        Schema running = history.schemas().get(release.schemaIndex());
+        assertEquals(
+                List.of("added"),
+                history.schemas().stream()
+                        .filter(schema -> !schema.equals(running))
+                        .flatMap(schema -> schema.functions().stream())
+                        .filter(function -> function.home() != null)
+                        .map(Schema.FunctionSchema::name)
+                        .toList());
+        Schema removed = ApplicationCode.loadFile(removedJar.buildJar(directory))
+                .describeApplication(this::writePart)
+                .schema();
+        assertEquals("", history.describeProblems(running, removed, false));
     }
 
     @Test
