@@ -675,6 +675,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
 - [The numbered-seats example released seats under another fan ID](bugs/requests/example-releases-seats-of-another-fan.md)
+- [An expired ID waited for the longest retention of any shard](bugs/requests/expired-id-waits-for-longest-retention.md)
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
 - [A reused request ID with a negated `long` got the first result](bugs/requests/fingerprint-of-negated-word.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
@@ -689,6 +690,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One large scheduled call made every backup impossible to restore](bugs/requests/large-scheduled-call.md)
 - [A scheduled call's first retry could take 60 s](bugs/requests/late-first-retry.md)
 - [An HTTP retry of a Java call executed twice after a deploy](bugs/requests/lookup-conflict-executes-twice.md)
+- [A missing earlier jar hid the results that other versions could find](bugs/requests/missing-jar-hides-results.md)
 - [Release 0.4.0's Java client could not reach a result behind a salted record](bugs/requests/old-client-behind-salted-record.md)
 - [Behind a proxy that repeats requests, an applied call ended with NOT_APPLIED](bugs/requests/proxy-retry-not-applied.md)
 - [A retry executed twice after a deploy that ended a quarantine](bugs/requests/quarantined-constructor-skips-lookup.md)
@@ -698,6 +700,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The retry of an applied request was reported as not applied](bugs/requests/refusal-stored-in-old-home.md)
 - [A refused batch reported the cancellation of a committed write as not applied](bugs/requests/refused-batch-with-cancellation.md)
 - [Suspicions about homes and IDs that needed no fix](bugs/requests/refuted-suspicions.md)
+- [A request of a function that was removed before the upgrade could not be cancelled](bugs/requests/removed-function-cannot-be-cancelled.md)
 - [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
 - [After a rollback, the withdrawn selectors still ran](bugs/requests/retained-jar-runs-other-selectors.md)
 - [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)

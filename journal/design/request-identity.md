@@ -59,8 +59,8 @@ the released fixtures showed that.
 
 - A write with a computed home needs disk space on its record's shard, even if it only deletes rows. Its latency was not measured.
 - The two bulk loaders of ticketing have computed homes, so each of their calls takes a further commit.
-- While an old jar is missing or its constructor cannot run, IDs within the bound that need it get `OVERLOADED` with `UNKNOWN`.
-- A request of a function that was removed before the upgrade cannot be cancelled, since no schema has its home.
+- While an old jar is missing or its constructor cannot run, IDs within the bound that need it get `OVERLOADED` with `UNKNOWN`, [unless another version finds their result](../bugs/requests/missing-jar-hides-results.md).
+- A request of a function that was removed before the upgrade can be cancelled only if [the conversion has recorded its home](../bugs/requests/removed-function-cannot-be-cancelled.md).
 
 ## Changed tests
 

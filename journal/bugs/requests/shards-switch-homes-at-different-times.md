@@ -29,7 +29,7 @@ That covers a shard with the older version, cluster version 2, and 0.4.0's Java 
 A record has 16 more bytes, and the call that follows it 24. Each call reads its flags once more. Neither was measured.
 
 ## Still open
-A scheduled call stays pending in its earlier home while it needs a row of the new one that is not lendable. Moving it needs a transfer between shards that happens exactly once and excludes `cancel`. That was not attempted.
+A scheduled call stays pending in its earlier home while it needs a row of the new one that is not lendable. Moving it needs a transfer between shards that happens exactly once and excludes `cancel`. [An attempt failed](scheduled-call-stranded-by-home-change.md#executing-it-in-the-new-home).
 
 ## Tests
 `HomeForwardingTest`, whose `executesScheduledCallInTheHomeOfTheRunningVersion` is expected to fail, and `ChangedArgumentsTest.executesOnceIfDeployChangesTheRecordedHome`.
