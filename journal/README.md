@@ -598,14 +598,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A trailing tab let a quote absorb rows of an import](bugs/operations/trailing-tab-disables-quote-check.md)
 - [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
 - [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
-- [With the former command, an upgrade and a removal wait for each other](bugs/operations/upgrade-and-removal-wait-for-each-other.md)
+- [A rolling upgrade and a removal waited for each other](bugs/operations/upgrade-and-removal-wait-for-each-other.md)
 - [A node that waited for the first start never noticed its peers](bugs/operations/waiting-node-ignores-later-peers.md)
 - [The warm-up stopped its own scratch shard, and waited until its limit](bugs/operations/warm-up-waits-for-stopped-scratch-shard.md)
 
 ### Recovery
 
 - [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
-- [An abandoned shard's last replica returns after a restore of copies](bugs/recovery/abandoned-shard-returns-after-restore.md)
+- [A shard that returned after its abandonment blocked `recover`](bugs/recovery/abandoned-shard-returns-after-restore.md)
 - [The abandonment of a spare shard lost a partition](bugs/recovery/abandonment-before-committed-activation.md)
 - [An abandonment lost a partition during a rolling upgrade](bugs/recovery/abandonment-during-upgrade.md)
 - [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
@@ -614,6 +614,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A replica of an abandoned shard kept deleted rows](bugs/recovery/kept-replica-retains-deleted-rows.md)
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
+- [A node with an outdated cache deleted a shard's last replica](bugs/recovery/outdated-cache-deletes-last-replica.md)
 - [`recover` lost intact commits if the other survivor was a deposed leader](bugs/recovery/recover-loses-commits-behind-divergent-log.md)
 - [`recover` lost intact commits behind a damaged checkpoint](bugs/recovery/recover-loses-log-behind-damaged-checkpoint.md)
 - [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)

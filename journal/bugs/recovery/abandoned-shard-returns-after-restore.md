@@ -1,10 +1,17 @@
-# An abandoned shard's last replica returns after a restore of copies
+# A shard that returned after its abandonment blocked `recover`
 
-**Found by** a model's second independent test of abandonment. **It is not fixed, and no fix has been attempted.** It needs a restored majority, which is outside the fault model, and release 0.4.0 fails too.
+**Found by** a model's second independent test of abandonment.
 
-**How it shows.** The general nodes are restored from copies, and two nodes of a spare shard are removed. The third returns with later data.
+**Symptom.** The general nodes were restored from copies, and two nodes of a spare shard were removed. The third returned with later data. `recover` then demanded a majority of the
+three, and every other recovered shard waited for this one.
 
-- The shard is listed again on its removed nodes, and `recover` demands a majority of them. The cause is inferred from `status`: the returning node's record reverts the abandonment.
-- If that node's writes of its cached directory had failed, it deletes the replica. `hasEndedKnownUse` takes the cache for the replica's last use, although replicas do not wait for the cache.
+**Cause.** The returning node's record replaces the abandonment, and names the removed nodes. No survey includes a removed node, so starting one changed nothing.
 
-**Tests.** `revived-shard-waits-for-removed-nodes` and `outdated-cache-deletes-last-replica` in `reproductions/found/spares`.
+**Fix.** If removed nodes prevent a majority, `ForcedElectionPlan` elects among the remaining ones. The shard keeps its rows, and the repair replaces the removed nodes.
+A dedicated shard without ranges whose nodes are all removed is abandoned at once. No abandonment of a record with a removed node counts as proven.
+
+Refusing the record was rejected, since the rows would then remain only as files.
+
+**Cost.** If no witness shows the loss, the other shards keep serving, and the shard is abandoned again after `repairDelayMs`. Its replica then keeps its files, and `status` names it.
+
+**Tests.** `RecoveryPlanTest.electsAmongRemainingNodesOnlyIfRemovedOnesPreventAMajority`, `SpareShardPolicyTest`, and `reproductions/found/spares/revived-shard-waits-for-removed-nodes`.

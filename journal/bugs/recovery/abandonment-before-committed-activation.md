@@ -19,7 +19,7 @@ Clients and leaders followed a former owner's redirect to a shard without replic
 | The reports are current | As before, they must agree throughout a repair delay, and a leader without a quorum steps down. |
 | No queued request or open loan | As before: [requests](../loans/row-lent-to-abandoned-shard.md), [loans](../loans/abandonment-before-committed-return.md) |
 | The other nodes are not older copies | After a restart of all voters of the directory, and until all nodes have answered, the record marks an abandonment as unproven. |
-| No leader runs release 0.4.0 | [Its report vetoes every abandonment](abandonment-during-upgrade.md). |
+| A leader of release 0.4.0 has committed what it reports | [It must commit a later entry](abandonment-during-upgrade.md). |
 
 After an unproven abandonment, a replica keeps its files if it owns a range, has an unconfirmed handoff or cannot open. No route leads to an abandoned shard.
 

@@ -6,9 +6,10 @@
 
 **Cause.** That release reports uncommitted ranges. The controller abandoned the source on such a report, and nothing could use the files that its replicas kept.
 
-**Fix.** A leader marks its report with a shard ID that release 0.4.0 ignores, and a report without the mark vetoes every abandonment. `status` names the nodes to upgrade,
-and the shard does not make their restart unsafe. A test of the cluster version would deadlock, since `upgrade finalize` needs the removal.
+**Fix.** A leader marks its report with a shard ID that release 0.4.0 ignores. A report without the mark at first vetoed every abandonment, which
+[blocked the upgrade](../operations/upgrade-and-removal-wait-for-each-other.md). It now counts once that leader has committed a later entry.
+A test of the cluster version would deadlock, since `upgrade finalize` needs the removal.
 
-**Cost.** Such a `remove-node` waits until all leaders are upgraded. A controller of release 0.4.0 still has the bug.
+**Cost.** A controller of release 0.4.0 still has the bug.
 
-**Test.** `SpareShardPolicyTest.abandonsNoShardWhileALeaderRunsThePreviousRelease`.
+**Test.** `SpareShardPolicyTest.abandonsShardOnlyAfterALeaderOfThePreviousReleaseHasCommitted`.

@@ -25,7 +25,7 @@ final class ForcedElection {
     ForcedElection(ShardSummary shard, ClusterSurvey survey) {
         this.shard = shard;
         this.survey = survey;
-        plan = new ForcedElectionPlan(survey.surveyReplicas(shard));
+        plan = new ForcedElectionPlan(survey.surveyReplicas(shard), shard.selectNodeIds(this::isRemainingDataReplica));
         unusableNodeIds = plan.getUnusableNodeIds();
     }
 
@@ -98,7 +98,12 @@ final class ForcedElection {
     }
 
     private List<Integer> listStoppedNodeIds() {
-        return shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE && !replica.arbiter());
+        return shard.selectNodeIds(
+                replica -> replica.state() == ReplicaState.UNREACHABLE && isRemainingDataReplica(replica));
+    }
+
+    private boolean isRemainingDataReplica(ReplicaSummary replica) {
+        return !replica.arbiter() && !survey.removedNodeIds().contains(replica.nodeId());
     }
 
     /** A majority that needs a rejoining replica, or an old copy, can lack commits that a stopped node has. */

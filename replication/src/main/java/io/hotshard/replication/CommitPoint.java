@@ -2,11 +2,8 @@ package io.hotshard.replication;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.storage.checkpoint.CheckpointStart;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.UnreadableFileException;
-import io.hotshard.storage.log.LogEntry;
-import io.hotshard.storage.log.LogSummary;
 import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
 
@@ -22,27 +19,10 @@ public record CommitPoint(Timeline timeline, long index) {
      * @throws IOException also if damage leaves that point unknown
      */
     public static CommitPoint readStoredPoint(FileSystem files) throws IOException {
-        // In this order, the checkpoint covers the segments that a replica which has since opened has compacted.
-        LogSummary log = LogSummary.readFrom(files);
-        CheckpointStart checkpoint = CheckpointStart.readFrom(files);
-        byte[] hardStateBytes = log.hardState();
-        HardState hardState = hardStateBytes == null ? HardState.MISSING : HardState.decodeBytes(hardStateBytes);
-        long index = Math.max(log.commitIndex(), checkpoint.index());
-        if (index <= hardState.verifiedPoint().index()) {
-            return hardState.verifiedPoint();
-        }
-        for (LogEntry entry : log.pinnedEntries().reversed()) {
-            if (entry.index() <= index && entry.index() > checkpoint.index()) {
-                return createPoint(Configuration.decodeBytes(entry.payload()), index);
-            }
-        }
-        if (log.startIndex() > checkpoint.index()) {
-            throw new IOException("the timeline of commitIndex=" + index + " is unknown, because the log's startIndex="
-                    + log.startIndex() + " exceeds checkpointIndex=" + checkpoint.index());
-        }
-        byte[] metadata = checkpoint.metadata();
-        return createPoint(
-                metadata == null ? hardState.initialConfiguration() : Configuration.decodeBytes(metadata), index);
+        StoredHistory history = StoredHistory.readFrom(files);
+        long index = history.getCommitIndex();
+        CommitPoint verifiedPoint = history.getVerifiedPoint();
+        return index <= verifiedPoint.index() ? verifiedPoint : createPoint(history.getConfiguration(index), index);
     }
 
     /** Returns a lower bound of {@link #readStoredPoint} from the hard state alone, or the origin if that is unreadable. Blocks. */

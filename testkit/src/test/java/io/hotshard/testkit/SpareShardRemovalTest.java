@@ -239,10 +239,7 @@ final class SpareShardRemovalTest extends SpareShardFixture {
     void keepsReplicaWhoseRangeArrivedAfterTheCopiesOfAllOtherNodes(boolean isCheckpointDamaged) throws IOException {
         int shardId = isolateOnReservedNodes();
         endIsolation(shardId);
-        Map<Integer, DiskImage> imagesByNodeId = new TreeMap<>();
-        List.of(0, 1, 2)
-                .forEach(nodeId ->
-                        imagesByNodeId.put(nodeId, test.getNode(nodeId).copyDisk()));
+        Map<Integer, DiskImage> imagesByNodeId = copyGeneralNodes();
         requireState(isolatePartition() == shardId, "the spare shard was not reused");
         sendIncrement(shardId, INCREMENT_ISOLATED_COUNTER).awaitCount();
         ReplicaHost keepingHost = test.getNode(4).getHost(shardId);
@@ -254,6 +251,71 @@ final class SpareShardRemovalTest extends SpareShardFixture {
         if (isCheckpointDamaged) {
             keepingHost.flipBits("checkpoint", 16);
         }
+        abandonShardAfterRestore(shardId, imagesByNodeId);
+
+        test.getNode(4).startProcess();
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        assertNotEquals(0, test.getNode(4).getHost(shardId).getFiles().getUsedBytes());
+        assertNotNull(keepingHost.findReplica());
+        assertEquals(isCheckpointDamaged, keepingHost.findReplica().lacksCheckpoint());
+    }
+
+    @Test
+    void keepsReplicaWhoseLastUseIsMissingFromItsNodesCache() {
+        int shardId = isolateOnReservedNodes();
+        test.waitUntilSettled();
+        SimulatedNode keepingNode = test.getNode(4);
+        Map<String, byte[]> outdatedAgentFiles = keepingNode.copyDisk().agentFiles();
+        endIsolation(shardId);
+        Map<Integer, DiskImage> imagesByNodeId = copyGeneralNodes();
+        requireState(isolatePartition() == shardId, "the spare shard was not reused");
+        sendIncrement(shardId, INCREMENT_ISOLATED_COUNTER).awaitCount();
+        test.waitUntilSettled();
+        test.cluster.getNodes().forEach(node -> node.crashProcess(false));
+        keepingNode.restoreDisk(new DiskImage(keepingNode.copyDisk().replicasByShardId(), outdatedAgentFiles));
+        abandonShardAfterRestore(shardId, imagesByNodeId);
+
+        keepingNode.startProcess();
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        assertNotEquals(0, keepingNode.getHost(shardId).getFiles().getUsedBytes());
+    }
+
+    /** The restored directory has every node's cache, so it takes its abandonment for proven. */
+    @Test
+    void keepsReplicaWithALaterUseThanThatOfAProvenAbandonment() {
+        int shardId = isolateOnReservedNodes();
+        endIsolation(shardId);
+        SimulatedNode keepingNode = test.getNode(4);
+        Map<String, byte[]> outdatedAgentFiles = keepingNode.copyDisk().agentFiles();
+        Map<Integer, DiskImage> imagesByNodeId = copyGeneralNodes();
+        requireState(isolatePartition() == shardId, "the spare shard was not reused");
+        sendIncrement(shardId, INCREMENT_ISOLATED_COUNTER).awaitCount();
+        test.waitUntilSettled();
+        test.cluster.getNodes().forEach(node -> node.crashProcess(false));
+        keepingNode.restoreDisk(new DiskImage(keepingNode.copyDisk().replicasByShardId(), outdatedAgentFiles));
+        imagesByNodeId.forEach((nodeId, image) -> test.getNode(nodeId).restoreDisk(image));
+        List.of(3, 5).forEach(nodeId -> test.getNode(nodeId).restoreDisk(DiskImage.EMPTY));
+        test.cluster.getNodes().forEach(SimulatedNode::startProcess);
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        removeStoppedNodes(List.of(3, 5));
+
+        requireState(test.getState().getShard(shardId).replicas().isAbandonedAsUnused(), "the abandonment is unproven");
+        assertNotEquals(0, keepingNode.getHost(shardId).getFiles().getUsedBytes());
+    }
+
+    private Map<Integer, DiskImage> copyGeneralNodes() {
+        Map<Integer, DiskImage> imagesByNodeId = new TreeMap<>();
+        List.of(0, 1, 2)
+                .forEach(nodeId ->
+                        imagesByNodeId.put(nodeId, test.getNode(nodeId).copyDisk()));
+        return imagesByNodeId;
+    }
+
+    /** Starts the general nodes from imagesByNodeId, and removes nodes 3 and 5. */
+    private void abandonShardAfterRestore(int shardId, Map<Integer, DiskImage> imagesByNodeId) {
         imagesByNodeId.forEach((nodeId, image) -> test.getNode(nodeId).restoreDisk(image));
         imagesByNodeId.keySet().forEach(nodeId -> test.getNode(nodeId).startProcess());
         test.events.runFor(RECOVERY_DURATION_MS);
@@ -263,13 +325,6 @@ final class SpareShardRemovalTest extends SpareShardFixture {
                 .forEach(host -> host.deliverInput(replica -> replica.waiveWitnesses(RESERVED_NODE_IDS)));
         removeStoppedNodes(List.of(3, 5));
         requireState(test.getState().getShard(shardId).getDataNodeIds().isEmpty(), "the spare shard was not abandoned");
-
-        test.getNode(4).startProcess();
-        test.events.runFor(RECOVERY_DURATION_MS);
-
-        assertNotEquals(0, test.getNode(4).getHost(shardId).getFiles().getUsedBytes());
-        assertNotNull(keepingHost.findReplica());
-        assertEquals(isCheckpointDamaged, keepingHost.findReplica().lacksCheckpoint());
     }
 
     private void compactLog(ReplicaHost host) throws IOException {

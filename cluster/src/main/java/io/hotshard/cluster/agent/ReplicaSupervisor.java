@@ -6,10 +6,14 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeFiles.Marker;
 import io.hotshard.cluster.agent.NodeFiles.MarkerKind;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
+import io.hotshard.replication.StoredHistory;
+import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +23,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +49,9 @@ final class ReplicaSupervisor {
 
     /** The abandoned shards whose last use that this node knows of has ended in the directory's history. */
     private final Set<Integer> vacatedShardIds = new HashSet<>();
+
+    /** The abandonments that do not cover this node's replica, by {@link #deleteUnusedReplica}. */
+    private final Map<Integer, ReplicaSet> unprovenAbandonmentsByShardId = new HashMap<>();
 
     private ClusterState state = ClusterState.EMPTY;
     private final SortedMap<Integer, MarkerKind> assignedKindsByShardId = new TreeMap<>();
@@ -113,7 +121,7 @@ final class ReplicaSupervisor {
     }
 
     /**
-     * Nodes that were restored from copies can have lost a use of the shard. They have not lost this node's last one if
+     * Nodes that were restored from copies can have lost a use of the shard. They have not lost the one in this node's state if
      * their record of the spare shard descends from its record, because other shards had then committed its ranges.
      */
     private boolean hasEndedKnownUse(ClusterState newState, int shardId) {
@@ -172,18 +180,61 @@ final class ReplicaSupervisor {
         if (state.getVersion() <= marker.version() || isAssigned(marker)) {
             return;
         }
-        if (marker.kind() == MarkerKind.ARBITER || isProvenUnused(state.findShard(shardId))) {
-            // An arbiter has no data, and other shards have committed all ranges of an unused shard.
+        ShardRecord shard = state.findShard(shardId);
+        if (marker.kind() == MarkerKind.ARBITER) {
+            // An arbiter has no data.
             deleteReplica(marker);
+        } else if (shard != null && isRecordedAsUnused(shard)) {
+            deleteUnusedReplica(marker, shard.replicas());
         } else {
             deleteReplicaIfRemoved(marker);
         }
     }
 
-    private boolean isProvenUnused(@Nullable ShardRecord shard) {
-        return shard != null
+    private boolean isRecordedAsUnused(ShardRecord shard) {
+        return !shard.replicas().equals(unprovenAbandonmentsByShardId.get(shard.shardId()))
                 && (shard.replicas().isAbandonedAsUnused()
                         || (shard.getDataNodeIds().isEmpty() && vacatedShardIds.contains(shard.shardId())));
+    }
+
+    /**
+     * Other shards have committed all ranges of the uses that the directory knows. A replica does not wait for its node's
+     * cache, so it can have a later use, which neither any cache nor a restored directory shows. Each use starts with a
+     * new membership version, so the replica's own files decide.
+     */
+    private void deleteUnusedReplica(Marker marker, ReplicaSet abandonment) {
+        int shardId = marker.shardId();
+        AtomicBoolean isCovered = new AtomicBoolean();
+        busyShardIds.add(shardId);
+        tasks.submitWork(
+                "read the membership version of shardId=" + shardId,
+                () -> isCovered.set(precedesAbandonment(shardId, abandonment)),
+                succeeded -> {
+                    busyShardIds.remove(shardId);
+                    if (!abandonment.equals(state.getShard(shardId).replicas())) {
+                        return;
+                    }
+                    if (isCovered.get()) {
+                        deleteReplica(marker);
+                    } else if (succeeded) {
+                        unprovenAbandonmentsByShardId.put(shardId, abandonment);
+                    } else {
+                        deleteReplicaIfRemoved(marker);
+                    }
+                });
+    }
+
+    /** Blocks. Damaged files show no version, so only an abandonment that all nodes have confirmed covers them. */
+    private boolean precedesAbandonment(int shardId, ReplicaSet abandonment) throws IOException {
+        try {
+            return StoredHistory.readFrom(host.getReplicaFiles(shardId)).getMembershipVersion() < abandonment.version();
+        } catch (UnreadableFileException | NoSuchFileException e) {
+            // The next attempt can succeed.
+            throw e;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot read the membership version of shardId={}: {}", shardId, e.getMessage());
+            return abandonment.isAbandonedAsUnused();
+        }
     }
 
     private boolean isAssigned(Marker marker) {
@@ -243,6 +294,7 @@ final class ReplicaSupervisor {
         openShardIds.remove(shardId);
         removalCheckersByShardId.remove(shardId);
         vacatedShardIds.remove(shardId);
+        unprovenAbandonmentsByShardId.remove(shardId);
         host.closeReplica(shardId, () -> host.executeTask(() -> storeTombstone(marker, tombstone)));
     }
 

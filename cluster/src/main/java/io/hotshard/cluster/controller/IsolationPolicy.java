@@ -75,9 +75,11 @@ final class IsolationPolicy implements Policy {
         if (nodeIds.isEmpty()) {
             return Optional.empty();
         }
-        ShardRecord placed = shard.getDataNodeIds().isEmpty()
-                ? shard.withReplicas(selector.createInitialVoters(nodeIds))
-                : shard.withDataNodes(nodeIds);
+        // Even on the same nodes, a spare logs a new membership version, by which a replica's files identify this use.
+        ShardRecord placed = shard.withReplicas(
+                shard.getDataNodeIds().isEmpty()
+                        ? selector.createInitialVoters(nodeIds)
+                        : shard.replicas().startChange(nodeIds));
         boolean dependsOnZone =
                 new ZoneSpread(state, nodeIds).findCriticalZone().isPresent()
                         && ZoneSpread.canSurviveZoneLoss(state, placed, node -> view.isLive(node.nodeId()));

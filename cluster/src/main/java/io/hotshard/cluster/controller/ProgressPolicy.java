@@ -12,11 +12,12 @@ import java.util.List;
 /** Records what the shards and nodes have completed. */
 final class ProgressPolicy implements Policy {
     private final Stopwatches<Integer> initialTimes = new Stopwatches<>();
+    private final CommitBarriers barriers = new CommitBarriers();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
         for (ShardRecord shard : plan.getState().getShards()) {
-            finishMembershipChange(view, plan, shard);
+            finishMembershipChange(view, plan, plan.getState().getShard(shard.shardId()));
         }
         for (ShardRecord shard : plan.getState().getDataShards()) {
             adoptReportedRanges(view, plan, shard.shardId());
@@ -43,20 +44,26 @@ final class ProgressPolicy implements Policy {
         LeaderReport leader = view.findLeader(shard.shardId());
         long initialMs = initialTimes.observeCondition(
                 shard.shardId(), replicas.phase() == ReplicaSet.Phase.INITIAL, view.getTimeMs());
+        boolean isEmpty = isKnownToBeEmpty(view, plan, shard, initialMs);
         if (!replicas.hasValidMembers()) {
             // No replica has acted on this set, so the same change starts again with fewer arbiters.
             plan.putShard(shard.withReplicas(replicas.startChange(replicas.dataNodeIds())));
         } else if (!replicas.isStable() && leader != null && leader.membershipVersion() >= replicas.version()) {
             plan.putShard(shard.withReplicas(replicas.finishChange()));
-        } else if (initialMs >= 0 && isKnownToBeEmpty(view, plan.getState(), shard)) {
+        } else if (isEmpty) {
             replaceIfBlocked(view, plan, shard, initialMs);
         }
     }
 
     /** A directory that has lost versions can show the phase INITIAL for a shard that has since received data. */
-    private static boolean isKnownToBeEmpty(ClusterView view, ClusterState state, ShardRecord shard) {
-        return !(view.isRecovering() || view.isPossiblyRestored())
-                || SpareShardPolicy.isUnusedByOtherShards(view, state, shard.shardId());
+    private boolean isKnownToBeEmpty(ClusterView view, Plan plan, ShardRecord shard, long initialMs) {
+        boolean needsProof = view.isRecovering() || view.isPossiblyRestored();
+        boolean isReportedUnused = initialMs >= 0
+                && needsProof
+                && (initialMs >= view.getOptions().repairDelayMs() || hasLostNode(view, shard))
+                && SpareShardPolicy.isUnusedByOtherShards(view, plan.getState(), shard.shardId());
+        return barriers.observeCondition(view, plan, shard.shardId(), isReportedUnused)
+                || (initialMs >= 0 && !needsProof);
     }
 
     private static void replaceIfBlocked(ClusterView view, Plan plan, ShardRecord shard, long initialMs) {

@@ -13,28 +13,48 @@ import io.hotshard.protocol.ShardRange;
  */
 final class SpareShardPolicy implements Policy {
     private final Stopwatches<Integer> unusedTimes = new Stopwatches<>();
+    private final CommitBarriers barriers = new CommitBarriers();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
-        for (ShardRecord shard : plan.getState().getDataShards()) {
+        for (int shardId = 0; shardId < plan.getNextShardId(); shardId++) {
+            ShardRecord shard = plan.getState().getShard(shardId);
             boolean canAbandon = blocksRemoval(view, plan.getState(), shard)
                     && !view.isRecovering()
                     && isUnusedByOtherShards(view, plan.getState(), shard.shardId());
-            if (unusedTimes.observeCondition(shard.shardId(), canAbandon, view.getTimeMs())
-                    >= view.getOptions().repairDelayMs()) {
+            long unusedMs = unusedTimes.observeCondition(shard.shardId(), canAbandon, view.getTimeMs());
+            // Only a record that the directory had lost can name a removed node.
+            long removedCount = shard.replicas().getNodeIds().stream()
+                    .filter(nodeId -> plan.getState().getNode(nodeId).isRemoved())
+                    .count();
+            if (barriers.observeCondition(
+                    view, plan, shard.shardId(), unusedMs >= view.getOptions().repairDelayMs())) {
                 // Nodes that were restored from copies do not know of a later use of the shard.
-                plan.putShard(shard.withReplicas(shard.replicas()
-                        .abandonSpareShard(
-                                !view.isPossiblyRestored(), plan.getState().getShardVersion(shard.shardId()))));
+                abandonShard(plan, shard, !view.isPossiblyRestored() && removedCount == 0);
+            } else if (removedCount > 0
+                    && removedCount == shard.replicas().getNodeIds().size()
+                    && shard.dedicated()
+                    && shard.ranges().isEmpty()) {
+                // No recovery can give this shard a leader, and that of any other shard would wait for one.
+                abandonShard(plan, shard, false);
             }
         }
+    }
+
+    private static void abandonShard(Plan plan, ShardRecord shard, boolean isProvenUnused) {
+        long spareVersion = plan.getState().getShardVersion(shard.shardId());
+        plan.putShard(ShardRecord.createSpare(
+                shard.shardId(), shard.replicas().abandonSpareShard(isProvenUnused, spareVersion)));
     }
 
     private static boolean blocksRemoval(ClusterView view, ClusterState state, ShardRecord shard) {
         return shard.isSpareOnLeavingNode(state) && view.findLeader(shard.shardId()) == null;
     }
 
-    /** Returns whether other leaders have committed that they own all hashes, and none has a loan or a move with spareShardId. */
+    /**
+     * Returns whether other leaders report that they own all hashes, and none has a loan or a move with spareShardId. That is
+     * proof only after {@link CommitBarriers}.
+     */
     static boolean isUnusedByOtherShards(ClusterView view, ClusterState state, int spareShardId) {
         if (!view.isVersionKnown(state.getShardVersion(spareShardId))) {
             return false;
@@ -45,7 +65,7 @@ final class SpareShardPolicy implements Policy {
             if (leader == null) {
                 continue;
             }
-            if (!leader.hasCommittedState() || leader.referencedSpareShardIds().contains(spareShardId)) {
+            if (leader.referencedSpareShardIds().contains(spareShardId)) {
                 return false;
             }
             for (ShardRange range : leader.ownedRanges()) {

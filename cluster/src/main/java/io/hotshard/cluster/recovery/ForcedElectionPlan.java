@@ -16,19 +16,33 @@ public final class ForcedElectionPlan {
     private final ReplicaSurvey survey;
     private final List<Integer> unusableNodeIds;
 
-    /** The voters of the election if the shard has arbiters, and otherwise empty. */
+    /** The voters of the election if the shard has arbiters or too many removed nodes, and otherwise empty. */
     private final List<Integer> adoptedNodeIds;
 
     public ForcedElectionPlan(ReplicaSurvey wholeSurvey) {
+        this(wholeSurvey, List.of());
+    }
+
+    /** remainingNodeIds are the nodes with the shard's data that the cluster has not removed. An empty list keeps the voters. */
+    public ForcedElectionPlan(ReplicaSurvey wholeSurvey, List<Integer> remainingNodeIds) {
         Map<Integer, ReplicaStatus> statusesByNodeId = new LinkedHashMap<>(wholeSurvey.statusesByNodeId());
         statusesByNodeId.values().removeIf(status -> status.role() == ReplicaStatus.Role.ARBITER);
-        this.adoptedNodeIds = wholeSurvey.listArbiterNodeIds().isEmpty() ? List.of() : selectDataSet(wholeSurvey);
+        this.adoptedNodeIds = selectAdoptedNodeIds(wholeSurvey, remainingNodeIds);
         this.survey = new ReplicaSurvey(
                 wholeSurvey.shardId(),
                 adoptedNodeIds.isEmpty() ? wholeSurvey.voterSets() : List.of(adoptedNodeIds),
                 statusesByNodeId,
                 wholeSurvey.leader());
         this.unusableNodeIds = Survivor.selectUnusableNodeIds(survey.statusesByNodeId());
+    }
+
+    /** A restored directory can have removed the voters of a shard whose record it had lost. They never return. */
+    private static List<Integer> selectAdoptedNodeIds(ReplicaSurvey survey, List<Integer> remainingNodeIds) {
+        List<Integer> dataSet = survey.listArbiterNodeIds().isEmpty() ? List.of() : selectDataSet(survey);
+        List<List<Integer>> voterSets = dataSet.isEmpty() ? survey.voterSets() : List.of(dataSet);
+        return remainingNodeIds.isEmpty() || ReplicaSurvey.isMajority(voterSets, remainingNodeIds)
+                ? dataSet
+                : remainingNodeIds;
     }
 
     /** Of the halves of a joint change, prefers one with a running majority, and then the one with the most recent log. */

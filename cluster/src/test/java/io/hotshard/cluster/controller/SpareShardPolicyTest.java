@@ -1,7 +1,9 @@
 package io.hotshard.cluster.controller;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.List;
@@ -9,26 +11,80 @@ import org.junit.jupiter.api.Test;
 
 final class SpareShardPolicyTest {
     private static final int SPARE_SHARD_ID = 2;
+    private static final List<Integer> NODE_IDS = List.of(6, 7, 8);
+
+    private final PolicyModel model = PolicyModel.createCluster(6, 2);
 
     @Test
-    void abandonsNoShardWhileALeaderRunsThePreviousRelease() {
-        PolicyModel model = PolicyModel.createCluster(6, 2);
-        List<Integer> nodeIds = List.of(6, 7, 8);
-        Plan plan = new Plan(model.state);
-        nodeIds.forEach(nodeId -> plan.putNode(PolicyModel.createNode(nodeId, true)));
-        plan.putShard(ShardRecord.createSpare(SPARE_SHARD_ID, ReplicaSet.createStable(nodeIds)));
-        model.state = plan.getState();
-        model.deadNodeIds.addAll(nodeIds);
+    void abandonsShardOnlyAfterALeaderOfThePreviousReleaseHasCommitted() {
+        addStoppedShard(ReplicaSet.createStable(NODE_IDS), NodeRecord.State.ACTIVE);
         model.previousReleaseNodeIds.add(
                 model.state.getShard(0).getDataNodeIds().getFirst());
         model.runFor(60);
 
+        model.completesChanges = false;
         model.applyCommand(new Command.RemoveNode(6));
         model.runFor(120);
-        assertEquals(nodeIds, model.state.getShard(SPARE_SHARD_ID).getDataNodeIds());
+        assertEquals(NODE_IDS, getReplicas().dataNodeIds());
 
-        model.previousReleaseNodeIds.clear();
+        model.completesChanges = true;
         model.runFor(120);
-        assertEquals(List.of(), model.state.getShard(SPARE_SHARD_ID).getDataNodeIds());
+        assertEquals(List.of(), getReplicas().dataNodeIds());
+    }
+
+    @Test
+    void abandonsCreationAfterARestartOnlyAfterALeaderOfThePreviousReleaseHasCommitted() {
+        addStoppedShard(ReplicaSet.createInitial(NODE_IDS, List.of()), NodeRecord.State.ACTIVE);
+        model.previousReleaseNodeIds.add(
+                model.state.getShard(0).getDataNodeIds().getFirst());
+        model.view.setPossiblyRestored(true);
+
+        model.completesChanges = false;
+        model.runFor(120);
+        assertEquals(NODE_IDS, getReplicas().dataNodeIds());
+
+        model.completesChanges = true;
+        model.runFor(120);
+        assertEquals(List.of(), getReplicas().dataNodeIds());
+    }
+
+    /** A node's cache has restored the record. No other shard serves, since each waits for this one's report. */
+    @Test
+    void abandonsShardWhoseNodesAreAllRemoved() {
+        addStoppedShard(ReplicaSet.createStable(NODE_IDS), NodeRecord.State.REMOVED);
+        model.isDisconnected = _ -> true;
+
+        model.runFor(120);
+
+        assertEquals(List.of(), getReplicas().dataNodeIds());
+        assertFalse(getReplicas().isAbandonedAsUnused());
+    }
+
+    /** The record has replaced an abandonment, so the remaining replica has a use that the directory had lost. */
+    @Test
+    void claimsNoProofForShardWithARemovedNode() {
+        addStoppedShard(ReplicaSet.createStable(NODE_IDS), NodeRecord.State.REMOVED);
+        Plan plan = new Plan(model.state);
+        plan.putNode(PolicyModel.createNode(8, true));
+        model.state = plan.getState();
+        model.deadNodeIds.remove(8);
+
+        model.runFor(120);
+
+        assertEquals(List.of(), getReplicas().dataNodeIds());
+        assertFalse(getReplicas().isAbandonedAsUnused());
+    }
+
+    private void addStoppedShard(ReplicaSet replicas, NodeRecord.State nodeState) {
+        Plan plan = new Plan(model.state);
+        NODE_IDS.forEach(
+                nodeId -> plan.putNode(PolicyModel.createNode(nodeId, true).withState(nodeState)));
+        plan.putShard(ShardRecord.createSpare(SPARE_SHARD_ID, replicas));
+        model.state = plan.getState();
+        model.deadNodeIds.addAll(NODE_IDS);
+    }
+
+    private ReplicaSet getReplicas() {
+        return model.state.getShard(SPARE_SHARD_ID).replicas();
     }
 }

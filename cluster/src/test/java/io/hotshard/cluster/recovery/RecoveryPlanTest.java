@@ -2,6 +2,7 @@ package io.hotshard.cluster.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -30,6 +31,19 @@ final class RecoveryPlanTest {
         assertEquals(List.of(0, 1), selectForcedNodeIds(VOTERS, INTACT, INTACT, NOT_OPEN, EMPTY));
         assertFalse(new ForcedElectionPlan(createSurvey(VOTERS, INTACT, NOT_OPEN, NOT_OPEN, EMPTY, EMPTY))
                 .hasRunningMajority());
+    }
+
+    @Test
+    void electsAmongRemainingNodesOnlyIfRemovedOnesPreventAMajority() {
+        ReplicaSurvey survey = createSurvey(VOTERS, createStatus(false, false, 1, 5));
+        assertFalse(new ForcedElectionPlan(survey, List.of(0, 1)).hasRunningMajority());
+
+        ForcedElectionPlan plan = new ForcedElectionPlan(survey, List.of(0));
+
+        assertTrue(plan.hasRunningMajority());
+        assertEquals(
+                new RecoveryStep(0, 0, RecoveryStep.Action.ADOPT_VOTERS, List.of(0)),
+                plan.listElectionSteps().getLast());
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.PausedFunctions;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.NodeZones;
 import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
@@ -126,7 +125,7 @@ final class ClusterAssessment {
     private List<Integer> findDependentShardIds(List<Integer> nodeIds) {
         return state.getShards().stream()
                 .filter(shard -> !Collections.disjoint(shard.replicas().listMemberNodeIds(), nodeIds))
-                // An abandonment can wait for the upgrade of nodeIds.
+                // An abandonment needs none of the shard's replicas.
                 .filter(shard -> !awaitsAbandonment(shard))
                 .map(ShardRecord::shardId)
                 .filter(shardId -> !getShard(shardId).survivesRestart(nodeIds))
@@ -136,21 +135,6 @@ final class ClusterAssessment {
     private boolean awaitsAbandonment(ShardRecord shard) {
         return shard.isSpareOnLeavingNode(state)
                 && getShard(shard.shardId()).findLeader().isEmpty();
-    }
-
-    /** Returns the nodes that lead a data shard with a release whose reports permit no abandonment. */
-    private List<Integer> listOutdatedLeaderNodeIds() {
-        return state.getDataShards().stream()
-                .flatMap(shard -> getShard(shard.shardId()).findLeader().stream())
-                .map(ShardStatus::nodeId)
-                .filter(nodeId -> {
-                    ClusterVersions versions =
-                            Objects.requireNonNull(reportsByNodeId.get(nodeId)).clusterVersions();
-                    return versions == null || versions.latest() < ClusterVersions.V3;
-                })
-                .distinct()
-                .sorted()
-                .toList();
     }
 
     private ShardAssessment getShard(int shardId) {
@@ -166,11 +150,7 @@ final class ClusterAssessment {
                 .filter(shardId -> getShard(shardId).findLeader().isEmpty())
                 .toList();
         if (!leaderlessShardIds.isEmpty()) {
-            List<Integer> outdatedNodeIds = listOutdatedLeaderNodeIds();
-            boolean awaitsUpgrade = !outdatedNodeIds.isEmpty()
-                    && leaderlessShardIds.stream().allMatch(shardId -> awaitsAbandonment(state.getShard(shardId)));
-            return ", which waits until shards " + leaderlessShardIds + " have a leader"
-                    + (awaitsUpgrade ? ", or until nodes " + outdatedNodeIds + " run a release after 0.4.0" : "");
+            return ", which waits until shards " + leaderlessShardIds + " have a leader";
         }
         return shardIds.isEmpty()
                         || state.getShards().stream()

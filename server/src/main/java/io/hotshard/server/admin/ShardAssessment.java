@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardAssessment {
     private final int shardId;
     private final boolean isBeingCreated;
-    private final boolean isProvenUnused;
+    private final ReplicaSet replicaSet;
     private final Map<Integer, NodeStatus> reportsByNodeId;
     private final @Nullable ShardStatus leader;
     private final List<ReplicaSummary> replicas;
@@ -49,7 +49,7 @@ final class ShardAssessment {
         this.isBeingCreated = shard.replicas().phase() == ReplicaSet.Phase.INITIAL
                 && !shard.isDirectory()
                 && shard.ranges().isEmpty();
-        this.isProvenUnused = shard.replicas().isAbandonedAsUnused();
+        this.replicaSet = shard.replicas();
         this.reportsByNodeId = reportsByNodeId;
         this.voterSets = ReplicaSurvey.findVoterSets(shard.replicas(), this::findReplicaReport);
         ReplicaSurvey survey = ReplicaSurvey.createSurvey(
@@ -144,15 +144,23 @@ final class ShardAssessment {
                 .filter(report -> report.findShard(shardId).isPresent()
                         || report.findClosedReason(shardId).isPresent())
                 .map(NodeStatus::nodeId)
+                .filter(nodeId -> !replicaSet.isAbandonedAsUnused() || canHaveLaterUse(nodeId))
                 .sorted()
                 .toList();
-        return isProvenUnused || nodeIds.isEmpty()
+        return nodeIds.isEmpty()
                 ? summary
                 : summary.withProblem(
                         Health.WARNING,
                         "abandoned, but nodes " + nodeIds
                                 + " keep replicas that may hold rows which no other shard has;"
                                 + " if this lasts, stop each node, and move or delete its directory shard-" + shardId);
+    }
+
+    /** A closed replica reports no membership version. */
+    private boolean canHaveLaterUse(int nodeId) {
+        return findReplicaReport(nodeId)
+                .map(status -> status.replica().membership().committedVersion() >= replicaSet.version())
+                .orElse(true);
     }
 
     /** Returns whether a majority of the replicas is open, and none of the open ones may execute its application. */

@@ -90,7 +90,11 @@ final class Surveyor {
             Survey survey = surveyNodes(errors);
             return new ClusterSurvey(
                     new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(wallTimeMs),
-                    survey.reports());
+                    survey.reports(),
+                    survey.state().getNodes().stream()
+                            .filter(NodeRecord::isRemoved)
+                            .map(NodeRecord::nodeId)
+                            .toList());
         } catch (IOException e) {
             List<NodeSummary> nodes = cluster.nodes().stream()
                     .map(node -> new NodeSummary(
