@@ -14,7 +14,7 @@ files to show a version below the abandonment's. Otherwise the replica must show
 Waiting for the cache would not help, since a follower accepts entries even if its node receives no directory. The other deletions do not rest on the cache: an arbiter has no data, a removed
 replica compares its history with its successors', and only the process that the record names initializes a shard.
 
-**Cost.** An isolation on a spare's own nodes takes one more membership change. A node reads the log of an abandoned replica before it deletes it.
+**Cost.** An isolation on a spare's own nodes takes one more membership change. A node closes an abandoned replica and reads its log before it deletes it.
 
 **Limits.** A controller of release 0.4.0 reuses a spare without a new version. Damaged files show no version, so a proven abandonment still deletes them.
 

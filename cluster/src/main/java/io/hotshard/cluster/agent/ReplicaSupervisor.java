@@ -13,7 +13,6 @@ import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
 import io.hotshard.replication.StoredHistory;
 import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -205,30 +204,31 @@ final class ReplicaSupervisor {
     private void deleteUnusedReplica(Marker marker, ReplicaSet abandonment) {
         int shardId = marker.shardId();
         AtomicBoolean isCovered = new AtomicBoolean();
-        busyShardIds.add(shardId);
-        tasks.submitWork(
-                "read the membership version of shardId=" + shardId,
-                () -> isCovered.set(precedesAbandonment(shardId, abandonment)),
-                succeeded -> {
-                    busyShardIds.remove(shardId);
-                    if (!abandonment.equals(state.getShard(shardId).replicas())) {
-                        return;
-                    }
-                    if (isCovered.get()) {
-                        deleteReplica(marker);
-                    } else if (succeeded) {
-                        unprovenAbandonmentsByShardId.put(shardId, abandonment);
-                    } else {
-                        deleteReplicaIfRemoved(marker);
-                    }
-                });
+        // The files of a replica that is opening or writing can appear damaged.
+        closeReplica(
+                shardId,
+                () -> tasks.submitWork(
+                        "read the membership version of shardId=" + shardId,
+                        () -> isCovered.set(precedesAbandonment(shardId, abandonment)),
+                        succeeded -> {
+                            if (isCovered.get()
+                                    && abandonment.equals(
+                                            state.getShard(shardId).replicas())) {
+                                storeTombstone(marker, startDeletion(shardId));
+                                return;
+                            }
+                            if (succeeded && !isCovered.get()) {
+                                unprovenAbandonmentsByShardId.put(shardId, abandonment);
+                            }
+                            busyShardIds.remove(shardId);
+                        }));
     }
 
     /** Blocks. Damaged files show no version, so only an abandonment that all nodes have confirmed covers them. */
     private boolean precedesAbandonment(int shardId, ReplicaSet abandonment) throws IOException {
         try {
             return StoredHistory.readFrom(host.getReplicaFiles(shardId)).getMembershipVersion() < abandonment.version();
-        } catch (UnreadableFileException | NoSuchFileException e) {
+        } catch (UnreadableFileException e) {
             // The next attempt can succeed.
             throw e;
         } catch (IOException e) {
@@ -286,16 +286,25 @@ final class ReplicaSupervisor {
     }
 
     private void deleteReplica(Marker marker) {
-        int shardId = marker.shardId();
-        Marker tombstone = new Marker(shardId, state.getVersion(), MarkerKind.TOMBSTONE);
+        Marker tombstone = startDeletion(marker.shardId());
+        closeReplica(marker.shardId(), () -> storeTombstone(marker, tombstone));
+    }
+
+    /** Returns the tombstone to store. */
+    private Marker startDeletion(int shardId) {
         LOGGER.info(
                 "Deleting the replica of shardId={}, which directory version={} omits", shardId, state.getVersion());
-        busyShardIds.add(shardId);
-        openShardIds.remove(shardId);
         removalCheckersByShardId.remove(shardId);
         vacatedShardIds.remove(shardId);
         unprovenAbandonmentsByShardId.remove(shardId);
-        host.closeReplica(shardId, () -> host.executeTask(() -> storeTombstone(marker, tombstone)));
+        return new Marker(shardId, state.getVersion(), MarkerKind.TOMBSTONE);
+    }
+
+    /** The shard is busy until a step that onClosed starts has finished. */
+    private void closeReplica(int shardId, Runnable onClosed) {
+        busyShardIds.add(shardId);
+        openShardIds.remove(shardId);
+        host.closeReplica(shardId, () -> host.executeTask(onClosed));
     }
 
     /** The tombstone precedes the deletion, so that the node never opens a partly deleted replica. */
