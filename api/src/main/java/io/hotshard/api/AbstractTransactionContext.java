@@ -13,15 +13,21 @@ import org.jspecify.annotations.Nullable;
  * those are digests, it compares the original keys: a row with other originals is neither read, nor deleted, nor replaced.
  */
 public abstract class AbstractTransactionContext implements TransactionContext {
-    private final EncodedKey encodedKey = new EncodedKey();
+    private final EncodedKey encodedKey;
 
-    /** Null between executions. Another thread can read a stale value, but never itself. */
+    /** Null after the execution. Another thread can read a stale value, but never itself. */
     private @Nullable Thread executingThread;
     /** False in a test double, which any thread can use. */
-    private boolean isThreadConfined;
+    private final boolean isThreadConfined;
 
-    /** Permits accesses only on the current thread, until {@link #refuseAccesses}. */
-    protected final void confineToCurrentThread() {
+    public AbstractTransactionContext() {
+        encodedKey = new EncodedKey();
+        isThreadConfined = false;
+    }
+
+    /** Permits accesses only on the current thread, until {@link #refuseAccesses}. Successive contexts can share keyBuffer. */
+    protected AbstractTransactionContext(EncodedKey keyBuffer) {
+        encodedKey = keyBuffer;
         executingThread = Thread.currentThread();
         isThreadConfined = true;
     }

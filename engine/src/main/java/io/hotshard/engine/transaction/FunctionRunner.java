@@ -73,11 +73,12 @@ public final class FunctionRunner {
         try {
             monitor.beginExecution(call.function, Phase.BODY, call.partitionHash);
         } catch (FunctionRefusedException refusal) {
-            transaction.endExecution();
             return refuseCall(call, refusal, output);
         }
+        ExecutionContext context = null;
         try {
-            Status status = encodeResult(call.function, call.requireArguments(), transaction, output);
+            context = transaction.createContext();
+            Status status = encodeResult(call.function, call.requireArguments(), context, output);
             monitor.checkLimits();
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw createResultLimitError();
@@ -106,7 +107,9 @@ public final class FunctionRunner {
             output.writeBytes(error.encodeReply());
             return Status.FAILED;
         } finally {
-            transaction.endExecution();
+            if (context != null) {
+                context.endExecution();
+            }
             endExecution(monitor);
         }
     }
@@ -199,9 +202,9 @@ public final class FunctionRunner {
     }
 
     private static <A extends Record, V extends Record> Status encodeResult(
-            TransactionFunction<A, V> function, Record arguments, Transaction transaction, ByteWriter output) {
+            TransactionFunction<A, V> function, Record arguments, ExecutionContext context, ByteWriter output) {
         Result<V> result = function.getBody()
-                .execute(transaction, function.getArgumentType().cast(arguments));
+                .execute(context, function.getArgumentType().cast(arguments));
         output.writeByte(ReplyFrame.RESULT);
         output.limitAppendedBytes(Limits.MAX_RESULT_BYTES);
         try {

@@ -1,6 +1,5 @@
 package io.hotshard.engine.transaction;
 
-import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.InvalidArgumentException;
@@ -30,8 +29,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The context of the running function: the shard's rows under a private write set. Reused for every call. */
-public final class Transaction extends AbstractTransactionContext implements SystemFunctions.Host {
+/** The shard's rows under the running function's private write set. Reused for every call, so functions get an {@link ExecutionContext}. */
+public final class Transaction {
     private final RowStore rows;
     private final ShardMetadata metadata;
     private final LoanManager loans;
@@ -45,6 +44,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
     private final LendableAccesses lendableAccesses;
     private final ByteWriter storedValue = new ByteWriter();
     private final ByteReader valueReader = new ByteReader();
+    private final EncodedKey keyBuffer = new EncodedKey();
 
     private @Nullable Catalog catalog;
     private @Nullable TransactionCall call;
@@ -87,7 +87,6 @@ public final class Transaction extends AbstractTransactionContext implements Sys
             rowCache.clear();
         }
         call = newCall;
-        confineToCurrentThread();
         if (!newCall.keepsTransactionId) {
             newCall.transactionId = 0;
         }
@@ -105,9 +104,8 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         decodingFailure = null;
     }
 
-    /** Refuses the application's accesses until the next {@link #begin}. The writes stay. */
-    void endExecution() {
-        refuseAccesses();
+    ExecutionContext createContext() {
+        return new ExecutionContext(this, keyBuffer);
     }
 
     /** Shows a future time to the functions that execution runs. The caller must discard their writes and results. */
@@ -153,8 +151,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         accessSet.trimBuffers(maxBytes);
     }
 
-    @Override
-    protected <R extends Record> @Nullable R getRow(
+    <R extends Record> @Nullable R getRow(
             Table<R> table, long partitionId, long firstKey, long secondKey, @Nullable EncodedKey key) {
         if (table.isLendable()) {
             return decodeRow(
@@ -179,8 +176,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return key != null && value != null && key.collidesWithRow(value) ? null : value;
     }
 
-    @Override
-    protected @Nullable ByteReader readEncodedRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    @Nullable ByteReader readEncodedRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         RowAccess access = table.isLendable()
                 ? accessLendableRow(table, partitionId, firstKey, secondKey)
                 : findAccess(table, partitionId, firstKey, secondKey);
@@ -189,8 +185,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
                 : readStoredValue(resolvePartition(table, partitionId), table.getId(), firstKey, secondKey);
     }
 
-    @Override
-    protected <R extends Record> void putRow(Table<R> table, long partitionId, long firstKey, long secondKey, R row) {
+    <R extends Record> void putRow(Table<R> table, long partitionId, long firstKey, long secondKey, R row) {
         RowCodec<R> codec = table.getRowCodec();
         RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
         if (entry == null || readOnly || bypassesCache || !rowCache.tryReplaceRow(entry, codec, row)) {
@@ -322,8 +317,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         accessSet.setEffect(access, RowAccess.PUT, offset);
     }
 
-    @Override
-    protected void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         int offset = prepareWrite(values.getLength());
         RowAccess access = accessWrittenRow(table, partitionId, firstKey, secondKey);
         accessSet.setEffect(access, RowAccess.DELETE, offset);
@@ -333,8 +327,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         }
     }
 
-    @Override
-    protected <R extends Record> List<R> scanRows(
+    <R extends Record> List<R> scanRows(
             Table<R> table,
             long partitionId,
             long firstKey,
@@ -386,8 +379,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return key != null && value != null && key.collidesWithPartition(value);
     }
 
-    @Override
-    protected void prefetchRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    void prefetchRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         if (table.isLendable()) {
             accessLendableRow(table, partitionId, firstKey, secondKey);
         } else {
@@ -395,15 +387,11 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         }
     }
 
-    @Override
-    public long getTimeMs() {
-        checkCallingThread();
+    long getTimeMs() {
         return Math.max(metadata.observeTimeMs(homeHash), predictedTimeMs);
     }
 
-    @Override
-    public long getTransactionId() {
-        checkCallingThread();
+    long getTransactionId() {
         TransactionCall writingCall = requireWritingCall();
         if (writingCall.transactionId == 0) {
             writingCall.transactionId = metadata.allocateId();
@@ -411,9 +399,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return writingCall.transactionId;
     }
 
-    @Override
-    public <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
-        checkCallingThread();
+    <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
         TransactionCall caller = requireWritingCall();
         if (caller.catalog.findFunction(function.getId()) != function) {
             throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
@@ -437,9 +423,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return scheduled;
     }
 
-    @Override
-    public void cancel(ScheduledCall scheduled) {
-        checkCallingThread();
+    void cancel(ScheduledCall scheduled) {
         TransactionCall caller = requireWritingCall();
         deleteScheduledCall(scheduled, header -> ScheduledCallHomes.isInHomeOf(caller, header));
     }
@@ -453,8 +437,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         }
     }
 
-    @Override
-    public SystemFunctions.ImportResult importRows(SystemFunctions.RowBatch batch) {
+    SystemFunctions.ImportResult importRows(SystemFunctions.RowBatch batch) {
         Catalog callCatalog = requireCallOf(SystemFunctions.IMPORT_ROWS).catalog;
         Table<?> table = callCatalog.findTable(batch.tableId());
         if (table == null) {
@@ -463,8 +446,7 @@ public final class Transaction extends AbstractTransactionContext implements Sys
         return new RowImporter(this, metadata, callCatalog, table, batch).importRows();
     }
 
-    @Override
-    public SystemFunctions.DeletionResult deleteRows(SystemFunctions.DeletionStep step) {
+    SystemFunctions.DeletionResult deleteRows(SystemFunctions.DeletionStep step) {
         return new PartitionDeleter(this, rows, requireCallOf(SystemFunctions.DELETE_ROWS).catalog, step).deleteRows();
     }
 

@@ -4,10 +4,14 @@ import static io.hotshard.testkit.application.Bank.ACCOUNT;
 import static io.hotshard.testkit.application.Bank.ACCOUNTS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Empty;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Key;
+import io.hotshard.api.PartitionId;
 import io.hotshard.api.Result;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
@@ -25,6 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A function's context refuses other threads, and any use after its call. */
 final class ContextThreadTest implements Application {
+    record Entry(@PartitionId long accountId, @Key long entryId) {}
+
+    private static final Table<Entry> ENTRIES = Table.define(100, "entries", ACCOUNT, Entry.class);
     private static final Account ROW = new Account(1, 5);
 
     private Consumer<TransactionContext> body;
@@ -43,7 +50,7 @@ final class ContextThreadTest implements Application {
 
     @Override
     public List<Table<?>> getTables() {
-        return List.of(ACCOUNTS);
+        return List.of(ACCOUNTS, ENTRIES);
     }
 
     @Override
@@ -56,6 +63,7 @@ final class ContextThreadTest implements Application {
                 context -> context.put(ACCOUNTS, ROW),
                 context -> context.get(ACCOUNTS, 1),
                 context -> context.get(ACCOUNTS, (Object) 1L),
+                context -> context.scan(ENTRIES, 1, 0, 1),
                 context -> context.delete(ACCOUNTS, 1),
                 context -> context.prefetch(ACCOUNTS, 1),
                 context -> context.schedule(0, Bank.OPEN, ROW),
@@ -84,5 +92,23 @@ final class ContextThreadTest implements Application {
         cluster.call(function, ROW);
 
         assertThrows(IllegalStateException.class, () -> access.accept(retainedContext));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listAccesses")
+    void refusesContextOfFailedCallInLaterCall(Consumer<TransactionContext> access) {
+        body = context -> {
+            retainedContext = context;
+            throw new IllegalArgumentException("the first call fails");
+        };
+        assertThrows(HotshardException.class, () -> cluster.call(function, ROW));
+
+        body = context -> {
+            assertThrows(IllegalStateException.class, () -> access.accept(retainedContext));
+            assertNull(context.get(ACCOUNTS, 1));
+            access.accept(context);
+        };
+
+        assertEquals(Result.ok(), cluster.call(function, ROW));
     }
 }
