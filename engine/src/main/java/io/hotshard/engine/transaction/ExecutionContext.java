@@ -89,6 +89,11 @@ final class ExecutionContext extends AbstractTransactionContext implements Syste
         return requireTransaction().deleteRows(step);
     }
 
+    @Override
+    public void raiseIdEpoch(long sourceId) {
+        requireTransaction().raiseIdEpoch(sourceId);
+    }
+
     private Transaction requireTransaction() {
         checkCallingThread();
         return transaction;

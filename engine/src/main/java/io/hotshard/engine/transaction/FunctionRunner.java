@@ -203,8 +203,8 @@ public final class FunctionRunner {
 
     private static <A extends Record, V extends Record> Status encodeResult(
             TransactionFunction<A, V> function, Record arguments, ExecutionContext context, ByteWriter output) {
-        Result<V> result = function.getBody()
-                .execute(context, function.getArgumentType().cast(arguments));
+        Result<V> result =
+                function.getBody().execute(context, function.getArgumentType().cast(arguments));
         output.writeByte(ReplyFrame.RESULT);
         output.limitAppendedBytes(Limits.MAX_RESULT_BYTES);
         try {

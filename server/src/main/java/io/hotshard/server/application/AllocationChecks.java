@@ -22,6 +22,14 @@ public final class AllocationChecks {
         chargeBytes((long) count * elementBits / Byte.SIZE);
     }
 
+    /** A list does not reveal its capacity, so the call can allocate nothing. */
+    public static void chargeListCapacity(int count, int elementBits) {
+        long byteCount = (long) count * elementBits / Byte.SIZE;
+        if (byteCount >= MIN_CHARGED_BYTES && ExecutionGuard.isInCall()) {
+            ExecutionGuard.chargeCapacity(byteCount);
+        }
+    }
+
     /** Returns the least memory of an array and the reference to it, up to Integer.MAX_VALUE. */
     public static long addDimension(long elementBytes, int length) {
         return Math.clamp(MIN_ARRAY_BYTES + elementBytes * length, MIN_ARRAY_BYTES, Integer.MAX_VALUE);

@@ -86,6 +86,11 @@ public final class ExecutionGuard implements FunctionMonitor {
         }
     }
 
+    /** Precedes a JDK call that allocates byteCount unless its receiver already has that capacity. */
+    static void chargeCapacity(long byteCount) {
+        CURRENT_BUDGET.get().chargeAllocation(byteCount, true);
+    }
+
     /** Precedes a JDK call that nothing can interrupt, and that takes about estimatedNs of CPU time. */
     static void checkEstimate(double estimatedNs) {
         if (estimatedNs >= MIN_CHECKED_ESTIMATE_NS) {

@@ -121,9 +121,20 @@ public final class GuardedStreams {
                         : Optional.of(concurrent.initializer().get()),
                 (state, element, downstream) -> state.isPresent()
                         ? concurrent.integrator().integrate(state.get(), element, downstream)
-                        : downstream.push(mapper.apply(element)),
+                        : downstream.push(applyMapper(mapper, element)),
                 (state, downstream) ->
                         state.ifPresent(value -> concurrent.finisher().accept(value, downstream)));
+    }
+
+    /** Wraps what the JDK's gatherer wraps, except the errors by whose type the node recognizes exhausted resources. */
+    private static <T, R> R applyMapper(Function<? super T, ? extends R> mapper, T element) {
+        try {
+            return mapper.apply(element);
+        } catch (RuntimeException | ResourceLimitError | OutOfMemoryError e) {
+            throw e;
+        } catch (Throwable thrown) {
+            throw new RuntimeException(thrown);
+        }
     }
 
     public static IntStream createRange(int start, int end, boolean includesEnd) {

@@ -94,7 +94,7 @@ final class OperandCheckInserter extends MethodVisitor {
         List<Type> argumentTypes = List.of(Type.getArgumentTypes(descriptor));
         SizedAllocation allocation = SizedAllocation.findAllocation(method);
         if (allocation != null) {
-            emitCharge(allocation, argumentTypes);
+            emitCharge(allocation, name, argumentTypes);
         } else if (method.startsWith("java/util/Arrays.copyOfRange(")) {
             emitStores(argumentTypes);
             emitLoads(argumentTypes.subList(0, 3));
@@ -195,14 +195,15 @@ final class OperandCheckInserter extends MethodVisitor {
                 Type.getMethodDescriptor(operandTypes.getLast(), parameterTypes));
     }
 
-    private void emitCharge(SizedAllocation allocation, List<Type> argumentTypes) {
+    private void emitCharge(SizedAllocation allocation, String methodName, List<Type> argumentTypes) {
         emitStores(argumentTypes);
         int slotOffset = argumentTypes.subList(0, allocation.argumentIndex()).stream()
                 .mapToInt(Type::getSize)
                 .sum();
         super.visitVarInsn(Opcodes.ILOAD, firstFreeSlot + slotOffset);
         super.visitIntInsn(Opcodes.BIPUSH, allocation.elementBits());
-        emitStaticCall(AllocationChecks.class, "chargeElements", "(II)V");
+        boolean resizesList = methodName.equals("ensureCapacity") || methodName.equals("setSize");
+        emitStaticCall(AllocationChecks.class, resizesList ? "chargeListCapacity" : "chargeElements", "(II)V");
         emitLoads(argumentTypes);
     }
 

@@ -273,14 +273,24 @@ final class ThreadBudget {
         return remainingTrialTickCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
     }
 
-    /** An estimate can be too high, so the earlier arrays count for at most what the thread has really allocated. */
     void chargeArray(int length, int elementBytes) {
+        chargeAllocation((long) length * elementBytes, false);
+    }
+
+    /**
+     * An estimate can be too high, so the earlier arrays count for at most what the thread has really allocated.
+     *
+     * @param mayExist whether the array can be one of the earlier ones, so that only the next charge adds it to them
+     */
+    void chargeAllocation(long byteCount, boolean mayExist) {
         long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
         if (arrayBytes == 0) {
             allocatedBytesBeforeArrays = allocatedBytes;
         }
-        arrayBytes = Math.min(arrayBytes, allocatedBytes - allocatedBytesBeforeArrays) + (long) length * elementBytes;
-        if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
+        long earlierBytes = Math.min(arrayBytes, allocatedBytes - allocatedBytesBeforeArrays);
+        arrayBytes = earlierBytes + byteCount;
+        long minArrayBytes = mayExist ? Math.max(earlierBytes, byteCount) : arrayBytes;
+        if (isRunning(sequence.getPlain()) && minArrayBytes > limits.allocatedBytes()) {
             recordViolation(createAllocationViolation(sequence.getPlain(), UNCONDITIONAL, limits), 0);
         }
         checkLimits();

@@ -296,6 +296,42 @@ public final class LimitBypassTest {
                 + "check(Stream.of(3, 1, 2).sorted().spliterator().getExactSizeIfKnown() == 3);");
     }
 
+    /** The list takes 320 MB of the 512 MiB of assertSucceeds. */
+    @Test
+    void chargesRepeatedCapacityOnce() throws IOException {
+        assertSucceeds("""
+                var list = new ArrayList<>();
+                for (int index = 0; index < 3; index++) list.ensureCapacity(80_000_000);
+                """);
+    }
+
+    @Test
+    void chargesCapacitiesOfSeparateLists() throws IOException {
+        Catalog catalog =
+                loadFunction("for (int index = 0; index < 3; index++) new ArrayList<>().ensureCapacity(20_000_000);");
+
+        assertThrows(ResourceLimitError.class, () -> executeCall(catalog));
+    }
+
+    @Test
+    void wrapsErrorOfConcurrentMapper() throws IOException {
+        assertSucceeds("""
+                var error = new AssertionError();
+                try {
+                    Stream.of(1).gather(Gatherers.mapConcurrent(2, _ -> { throw error; })).toList();
+                    check(false);
+                } catch (RuntimeException e) {
+                    check(e.getCause() == error);
+                }
+                """);
+    }
+
+    @Test
+    @ExpectedToFail("sorted hides the size of a long stream, so count iterates")
+    void countsLongSortedRangeInConstantTime() throws IOException {
+        executeCall(loadFunction("LongStream.range(0, 1L << 50).sorted().count();"));
+    }
+
     @Test
     void permitsEmptyMapsOfAnyCapacity() throws IOException {
         assertSucceeds("""
