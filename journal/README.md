@@ -355,6 +355,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)
 - [A jar's services were not found, and a method named generate could not return null](bugs/deploy/jar-class-loading.md)
 - [Deployed jars were never deleted](bugs/deploy/jars-never-deleted.md)
+- [A later call committed the writes of a failed call](bugs/deploy/later-call-commits-writes-of-failed-call.md)
 - [Leads about the limits and the warm-up](bugs/deploy/leads-about-limits.md)
 - [One instruction or JDK call could exhaust the heap](bugs/deploy/one-allocation-exhausts-heap.md)
 - [Code on other threads, and waits, escaped the limits](bugs/deploy/other-threads-escape-limits.md)

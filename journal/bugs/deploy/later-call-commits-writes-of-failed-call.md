@@ -13,6 +13,11 @@ A scan returns a finished list, which has no access to the shard.
 **Not covered.** A call of `helpQuiesce` still runs or awaits all tasks of the common pool, and their time counts toward its limits. Their exceptions stay in those tasks.
 Cancelling pending tasks after a call was rejected by reasoning: threads share the pool's queues, and a later call can join a task that an initializer or a cache has kept.
 
-**Cost.** COST
+**Cost.** 24 bytes of garbage for each execution. The leader's time per call in `scripts/benchmark-executor`, on a busy machine:
+
+| Mix | Old/new, in ns |
+|---|---|
+| `sales` | 1278/1332, 1327/1350, 1395/1418 |
+| `churn` | 2456/2603, 1920/1913 |
 
 **Tests.** `ContextThreadTest.refusesContextOfFailedCallInLaterCall`, and `reproductions/found/jars/later-call-commits-writes-of-failed-call`.
