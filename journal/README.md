@@ -349,7 +349,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The upgrade from b3c411d could forget a version, and a retry executed twice](bugs/deploy/first-release-versions-missed.md)
 - [A node that had missed a deploy refused valid calls](bugs/deploy/front-end-misses-deploy.md)
 - [A node that had missed a deploy omitted appended result fields](bugs/deploy/front-end-omits-result-fields.md)
-- [Three guards changed what the JDK does in release 0.4.0](bugs/deploy/guards-change-jdk-behavior.md)
+- [Guards changed what the JDK does in release 0.4.0](bugs/deploy/guards-change-jdk-behavior.md)
 - [A node without the application counted as healthy](bugs/deploy/healthy-without-application.md)
 - [Arithmetic on a huge number ended all three replicas](bugs/deploy/huge-numbers-end-nodes.md)
 - [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)

@@ -149,6 +149,9 @@ public final class GuardedStreams {
 
     /** Records a long range, and returns whether the range must count steps. */
     private static boolean inspectRange(long start, long end) {
+        if (end < start) {
+            return false;
+        }
         if (Long.compareUnsigned(end - start, MIN_LONG_STREAM_LENGTH) >= 0) {
             ExecutionGuard.recordLongStream();
         }

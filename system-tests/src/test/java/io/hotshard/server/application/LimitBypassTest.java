@@ -296,6 +296,12 @@ public final class LimitBypassTest {
                 + "check(Stream.of(3, 1, 2).sorted().spliterator().getExactSizeIfKnown() == 3);");
     }
 
+    @Test
+    void preservesSizesAfterEmptyRange() throws IOException {
+        assertSucceeds("check(IntStream.range(1, 0).count() == 0);"
+                + "check(Stream.of(3, 1, 2).sorted().spliterator().getExactSizeIfKnown() == 3);");
+    }
+
     /** The list takes 320 MB of the 512 MiB of assertSucceeds. */
     @Test
     void chargesRepeatedCapacityOnce() throws IOException {
