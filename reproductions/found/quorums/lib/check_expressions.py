@@ -38,7 +38,9 @@ def evaluate_expressions(release_directory, work_directory, jar_file):
 
 def check_expressions(release_directory, work_directory, _):
     old_directory = Path(os.environ["RELEASE_0_4_0"])
-    methods = "".join(f"static Object evaluate{i}(long itemId, String text) throws Exception {{ return {e}; }}\n" for i, e in enumerate(EXPRESSIONS))
+    methods = "".join(
+        f"static Object evaluate{i}(long itemId, String text) throws Exception {{ return {e}; }}\n" for i, e in enumerate(EXPRESSIONS)
+    )
     cases = "".join(f"case {index} -> evaluate{index}(itemId, text);\n" for index in range(len(EXPRESSIONS)))
     body = f"try {{ return switch ((int) itemId) {{ {cases} default -> null; }}; }} catch (Exception e) {{ return e.getClass(); }}"
     jar_file = build_probe_jar(old_directory, work_directory, qualify_names(HELPERS + methods), body)

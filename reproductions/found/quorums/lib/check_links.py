@@ -1,10 +1,13 @@
-"""Usage: check_links.py RELEASE [OPTION=VALUE]... PHASE...   Needs a private network namespace.
+"""Usage: check_links.py RELEASE [OPTION=VALUE]... PHASE...   Needs root, nftables and a private network namespace.
 
 A phase is FAULT[+FAULT]...@DURATION_S, and a fault is KIND:TARGET[:VALUE]. TARGET is L for the leader of shard 0, F or G for one of its
-followers, or A for all nodes. KIND is link (kbit/s toward the node), eio (PERCENT,PATH_PART), fsync (ms), pause, kill or empty.
+followers, or A for all nodes. KIND is link (kbit/s toward the node), pause, kill, restart, empty, or a fault of
+disk_faults.c with commas between its fields.
 Each writer's counts must be consecutive, a retry must return its first result, and the cluster must be healthy after each phase."""
 
+import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -16,6 +19,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "sectors/lib"))
 from result_files import BASE_PORT, Cluster, create_request_id, find_leader_id, log_event, require_condition, restart_cluster, run_check
 
+BASE_GROUP_ID = 61000
 OPTIONS = {"node_count": 3, "shard_count": 1, "preload_mb": 0, "bulk_kb": 0, "content_bytes": 2000, "writer_count": 6}
 SETTINGS = {"resultMemoryBytes": 1 << 20, "logSegmentBytes": 1 << 20, "minCheckpointIntervalBytes": 8 << 20, "electionTimeoutMs": 800}
 for key, value in (argument.split("=") for argument in sys.argv[2:] if "=" in argument):
@@ -25,6 +29,29 @@ PHASES = [argument for argument in sys.argv[2:] if "@" in argument]
 
 def run_tc(command):
     subprocess.run(["tc", *command.split()], check=True, capture_output=True)
+
+
+class ClassifiedCluster(Cluster):
+    """The packets for a node's peer connections have the traffic class of its ID plus 1. Its group ID identifies those that it dials."""
+
+    def start_cluster(self):
+        ports = ",".join(str(BASE_PORT + 2 * node_id) for node_id in self.node_ids)
+        rules = ["add table ip links", "add chain ip links output { type filter hook output priority 0; }"]
+        for node_id in self.node_ids:
+            for rule in (
+                f"meta skgid {BASE_GROUP_ID + node_id} tcp dport {{ {ports} }} ct mark set {node_id + 1}",
+                f'ct mark {node_id + 1} ct direction reply meta priority set "1:{node_id + 1}"',
+                f'tcp dport {BASE_PORT + 2 * node_id} meta priority set "1:{node_id + 1}"',
+            ):
+                rules.append(f"add rule ip links output {rule}")
+        subprocess.run(["nft", "-f", "-"], input="\n".join(rules), text=True, check=True)
+        super().start_cluster()
+
+    def start_node(self, node_id):
+        group_id = os.getgid()
+        os.setgid(BASE_GROUP_ID + node_id)
+        super().start_node(node_id)
+        os.setgid(group_id)
 
 
 class Workload:
@@ -69,7 +96,9 @@ class Workload:
                 request_id, arguments, count, _ = random.choice(records)
                 min_count = len(records)
                 node_id = random.choice(self.node_ids)
-                if (reply := self.cluster.call_function(node_id, "incrementCounter", arguments, request_id, 1)).get("count", count) != count:
+                if (reply := self.cluster.call_function(node_id, "incrementCounter", arguments, request_id, 1)).get(
+                    "count", count
+                ) != count:
                     self.violations.append(f"a retry with {count=} returned {reply}")
                 reply = self.cluster.call_function(node_id, "readCounter", {"groupId": arguments["groupId"]}, None, 1)
                 if reply.get("count", min_count) < min_count or not reply.get("consistent", True):
@@ -88,16 +117,16 @@ class Workload:
 def inject_fault(cluster, kind, node_id, value):
     if kind == "link":
         run_tc(f"class add dev lo parent 1: classid 1:{node_id + 1} htb rate {value}kbit")
-        run_tc(f"filter add dev lo parent 1: protocol ip u32 match ip dport {BASE_PORT + 2 * node_id} 0xffff flowid 1:{node_id + 1}")
-    elif kind in ("eio", "fsync"):
-        cluster.set_disk_fault(node_id, f"{'read_error' if kind == 'eio' else 'slow'} {value.replace(',', ' ')}")
     elif kind == "pause":
         cluster.processes[node_id].send_signal(signal.SIGSTOP)
-    else:
+    elif kind in ("kill", "restart", "empty"):
         cluster.stop_nodes(node_id)
         if kind == "empty":
             cluster.empty_data_directory(node_id)
+        if kind != "kill":
             cluster.start_node(node_id)
+    else:
+        cluster.set_disk_fault(node_id, f"{kind} {value.replace(',', ' ')}")
 
 
 def run_phase(cluster, workload, phase):
@@ -114,6 +143,8 @@ def run_phase(cluster, workload, phase):
                 workload.node_ids = [other_id for other_id in workload.node_ids if other_id != node_id]
             inject_fault(cluster, kind, node_id, value)
     time.sleep(int(duration_s))
+    statistics = subprocess.check_output("tc -s class show dev lo".split(), text=True)
+    log_event(f"throttled_bytes={re.findall(r'Sent ([0-9]+)', statistics)}")
     run_tc("qdisc del dev lo root")
     for node_id in cluster.node_ids:
         cluster.set_disk_fault(node_id, None)
@@ -128,7 +159,7 @@ def run_phase(cluster, workload, phase):
 
 def check_phases(release, _):
     subprocess.run("ip link set lo mtu 9000".split(), check=True)
-    with Cluster(release, OPTIONS["node_count"], OPTIONS["shard_count"], SETTINGS) as cluster:
+    with ClassifiedCluster(release, OPTIONS["node_count"], OPTIONS["shard_count"], SETTINGS) as cluster:
         cluster.start_cluster()
         for index in range(OPTIONS["preload_mb"] // 2):
             arguments = {"groupId": 100 + index % 50, "firstKey": 2000 * index, "rowCount": 2000, "contentBytes": 1000}
@@ -145,6 +176,9 @@ def check_phases(release, _):
             reply = cluster.call_until_result("readCounter", {"groupId": group_id}, 60)
             if reply.get("count") not in (len(records), len(records) + 1) or not reply["consistent"]:
                 return True, f"after a restart, {group_id=} with acknowledged_count={len(records)} has {reply=}"
+        if OPTIONS["preload_mb"]:
+            status_lines = cluster.run_cli("status").stdout.splitlines()
+            log_event("\n".join(status_lines[-OPTIONS["shard_count"] - 2 :]))
         return bool(workload.violations), f"violations={workload.violations[:5]}"
 
 
