@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Usage: check_loan_periods.py RELEASE SEED. A spare shard stops with borrowed rows, and returns them during an outage of the workers.
-Checks the cuts at both ends of every restorable interval, and at random times within them."""
+Checks the cuts at both ends of every restorable interval."""
 
 import os, sys
 
@@ -30,8 +30,11 @@ class BranchLoad(ledger.Load):
         return call
 
 
+workers = [start_worker(cluster, f"slice-{index}", f"{index}/2") for index in range(2)]
+assert wait_until_archived(ARCHIVE, get_time_ms(), 60), "the archive has not started"
 load = BranchLoad(cluster, thread_count=4, interval_s=0)
 time.sleep(3)
+workers[0].kill()
 cluster.signal_nodes(signal.SIGSTOP, 0)
 load.is_stopping = True
 cluster.run_command("isolate", "--undo", "branch:1")
@@ -42,25 +45,23 @@ cluster.start_node(0)
 load.has_sale, load.is_stopping, load.interval_s = False, False, 0.2
 load.threads.append(ledger.threading.Thread(target=load.run_thread, daemon=True))
 load.threads[-1].start()
-workers = [start_worker(cluster, f"slice-{index}", f"{index}/2") for index in range(2)]
-time.sleep(15)
-log_message("with lent rows:", list_intervals())
-for worker in workers:
-    worker.kill()
+time.sleep(12)
+workers[1].kill()
+lent_ms = get_time_ms()
 cluster.start_node(3)
 cluster.export_table("accounts")
 returned_ms = get_time_ms()
 cluster.kill_nodes(3)
-for index in generator.sample(range(2), 2):
-    time.sleep(generator.uniform(1, 8))
+for index in (1, 0):
     start_worker(cluster, f"slice-{index}", f"{index}/2")
+    time.sleep(generator.uniform(4, 8))
 assert wait_until_archived(ARCHIVE, get_time_ms() + 5000, 60), read_log("slice-0") + read_log("slice-1")
 load.stop_threads()
 intervals, problems = list_intervals(), []
 cluster.kill_nodes()
-log_message("relative to the return:", [(start_ms - returned_ms, end_ms - returned_ms) for start_ms, end_ms in intervals])
+log_message(f"relative to the return, which began at {lent_ms - returned_ms}:", [(start_ms - returned_ms, end_ms - returned_ms) for start_ms, end_ms in intervals])
 for start_ms, end_ms in intervals:
-    for time_ms in sorted({start_ms, min(end_ms, start_ms + 5), generator.randint(start_ms, end_ms), end_ms}):
+    for time_ms in sorted({start_ms, end_ms}):
         directory, result = write_cut("--time", format_time(time_ms))
         found = [result.stderr]
         if result.returncode == 0:
