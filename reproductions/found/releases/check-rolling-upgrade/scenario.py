@@ -131,7 +131,9 @@ def run_check():
         directory.mkdir()
     shutil.copy(build_directory / "base.jar", build_directory / "current")
     current_environment = Environment(RELEASE, JDK_DIRECTORY, RELEASE / "lib", build_directory / "current", build_directory / "current")
-    faults.create_aot_cache(current_environment, "-XX:TieredStopAtLevel=1 -Xms160m -Xmn64m -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages")
+    faults.create_aot_cache(
+        current_environment, "-XX:TieredStopAtLevel=1 -Xms160m -Xmn64m -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages"
+    )
     faults.Cluster, faults.FaultInjector = MixedCluster, UpgradeInjector
     print(f"seed={SEED}")
     return faults.run_fault_scenario(

@@ -119,7 +119,9 @@ def check_ledger():
         target.call_until_ok("transfer", arguments)
         rows = target.export_table("entries", "--partition", "branch:1")
         last = max(rows, key=lambda row: int(row["transactionId"]))
-        record_problems(f"{label} runs the deployed jar, with a higher ID", last if (last["sequence"], last["padding"]) != (1 << 40, "b") else [])
+        record_problems(
+            f"{label} runs the deployed jar, with a higher ID", last if (last["sequence"], last["padding"]) != (1 << 40, "b") else []
+        )
 
     if VERSION != "0.1.0":
         backups.append(write_backup(cluster, "earlier-backup"))
@@ -201,7 +203,8 @@ def check_ticketing():
         for order in orders[20:40]:
             target.call_until_ok("refundOrder", order)
         totals = [
-            sum(row[key] for row in target.export_table(table)) for table, key in (("events", "revenueCents"), ("wallets", "refundableCents"))
+            sum(row[key] for row in target.export_table(table))
+            for table, key in (("events", "revenueCents"), ("wallets", "refundableCents"))
         ]
         record_problems(f"{label} checks out old holds and refunds old orders", totals if totals != [40 * 180 + 20 * 90] * 2 else [])
 

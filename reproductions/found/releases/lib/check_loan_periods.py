@@ -59,7 +59,10 @@ assert wait_until_archived(ARCHIVE, get_time_ms() + 5000, 60), read_log("slice-0
 load.stop_threads()
 intervals, problems = list_intervals(), []
 cluster.kill_nodes()
-log_message(f"relative to the return, which began at {lent_ms - returned_ms}:", [(start_ms - returned_ms, end_ms - returned_ms) for start_ms, end_ms in intervals])
+log_message(
+    f"relative to the return, which began at {lent_ms - returned_ms}:",
+    [(start_ms - returned_ms, end_ms - returned_ms) for start_ms, end_ms in intervals],
+)
 for start_ms, end_ms in intervals:
     for time_ms in sorted({start_ms, end_ms}):
         directory, result = write_cut("--time", format_time(time_ms))
