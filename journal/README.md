@@ -652,6 +652,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)
 - [Leaders moved to slow nodes, and stayed there](bugs/replication/leaders-move-to-slow-nodes.md)
+- [A follower dropped commits that it had acknowledged after asking for its permit](bugs/replication/open-replica-outruns-its-permit.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [A running outdated replica blocked `recover --destroyed-nodes`](bugs/replication/outdated-vote-cancels-waiver.md)
 - [Calls within all limits built entries that nothing could read](bugs/replication/oversized-entries.md)

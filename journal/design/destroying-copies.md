@@ -13,7 +13,7 @@ Release 0.4.0 had this rule in `DiscardCoordinator`, and weaker versions elsewhe
 | `ReplicaLifecycle.emptyUnreadableFiles` | All files | A `RebuildPermit`: an entry that the leader appended after the request is committed, and durable on a majority of others. The hard state must name the leader's timeline, unless the shard has only one. Otherwise the files are renamed. |
 | `ReplicaContext.discardCheckpoint` | The checkpoint | A `DiscardPermit` for the whole log |
 | `ReplicaFilesRemovedException` | The rows in memory, after another program has removed the files | The same permit. `RemovedFilesDisk` keeps a failed task from closing the replica earlier. |
-| `ReplicaDamagedException` | The rows in memory, if a result file is damaged | A `RebuildPermit`, and a verified quorum without this replica. None after a wrong checksum before cluster version 3, as in release 0.4.0. |
+| `ReplicaDamagedException` | The rows in memory, if a result file is damaged | A `RebuildPermit`, and a verified quorum without this replica. The replica is open, so [no commit counts it](../bugs/replication/open-replica-outruns-its-permit.md) from shortly before the permit. None after a wrong checksum before cluster version 3, as in release 0.4.0. |
 | `ReplayRequiredException` | Result files that no checkpoint lists | None, since the checkpoint and the log hold their results |
 | `ReplicaLifecycle.abandonIncompleteReplica` | The same rows, if the shard has no leader | None, since the operator accepts a loss. Memory without files can neither vote nor lead. |
 | `ReplicaSupervisor.deleteReplica`, open replica | All files | The directory omits it, and its log has the removal, or a successor has committed the removal and all commits of this replica in the same history. Possibly committed entries are copied first. |

@@ -29,6 +29,9 @@ final class DiscardCoordinator {
     private final Map<Integer, Long> permitSequencesByNodeId = new HashMap<>();
     private final Map<Integer, Long> removalTimesNsByNodeId = new HashMap<>();
     private int rebuiltNodeId = Frames.NO_NODE;
+    /** An open follower uses its incarnation as the ID, so this stops matching once it has reopened. */
+    private long rebuiltRequestId;
+
     private long rebuildExclusionEndNs = Long.MIN_VALUE;
 
     DiscardCoordinator(
@@ -67,12 +70,34 @@ final class DiscardCoordinator {
     void handleRebuildRequest(Replicator follower, long requestId) {
         Rebuild rebuild = rebuildsByNodeId.get(follower.getNodeId());
         if (rebuild == null || rebuild.requestId() != requestId) {
-            rebuildsByNodeId.put(follower.getNodeId(), new Rebuild(requestId, noOpAppender.getAsLong()));
-        } else if (Math.min(context.applier.getCommitIndex(), computeIndexStoredWithout(follower)) >= rebuild.index()) {
-            rebuiltNodeId = follower.getNodeId();
-            rebuildExclusionEndNs = context.getNowNs() + REBUILD_EXCLUSION_FACTOR * context.electionTimeoutNs;
-            context.sendMessage(follower.getNodeId(), new RebuildPermit(context.createHeader(), requestId));
+            startRebuild(follower, requestId);
+            return;
         }
+        long commitIndex = context.applier.getCommitIndex();
+        long storedIndex = computeIndexStoredWithout(follower);
+        if (Math.min(commitIndex, storedIndex) >= rebuild.index()) {
+            rebuiltNodeId = follower.getNodeId();
+            rebuiltRequestId = requestId;
+            rebuildExclusionEndNs = context.getNowNs() + REBUILD_EXCLUSION_FACTOR * context.electionTimeoutNs;
+            if (isExcludedFromCommits(follower) && storedIndex < commitIndex) {
+                // An open follower has gone on acknowledging. No further commit counts it, so another entry covers them
+                // all.
+                startRebuild(follower, requestId);
+            } else {
+                context.sendMessage(follower.getNodeId(), new RebuildPermit(context.createHeader(), requestId));
+            }
+        }
+    }
+
+    private void startRebuild(Replicator follower, long requestId) {
+        rebuildsByNodeId.put(follower.getNodeId(), new Rebuild(requestId, noOpAppender.getAsLong()));
+    }
+
+    /** Returns whether follower is open, and can give up the entries that it acknowledges for a rebuild permit. */
+    boolean isExcludedFromCommits(Replicator follower) {
+        return follower.getNodeId() == rebuiltNodeId
+                && follower.getIdentity().incarnation() == rebuiltRequestId
+                && context.getNowNs() < rebuildExclusionEndNs;
     }
 
     /** Returns whether another follower can still appear verified, although it has a rebuild permit. */

@@ -158,11 +158,15 @@ final class Leader implements Role {
 
     private void advanceCommitIndex() {
         countedDurableIndex = log.getDurableIndex();
-        long quorumIndex = replicators.computeQuorumValue(countedDurableIndex, Replicator::getDurableIndex);
+        long quorumIndex = replicators.computeQuorumValue(countedDurableIndex, this::getCountedIndex);
         // An entry of an earlier term can still be overwritten, so it commits only with an entry of this term.
         if (quorumIndex >= termStartIndex) {
             applier.advanceCommitIndex(quorumIndex);
         }
+    }
+
+    private long getCountedIndex(Replicator follower) {
+        return discardCoordinator.isExcludedFromCommits(follower) ? 0 : follower.getDurableIndex();
     }
 
     /** Returns whether too few replicas for a commit have responded lately. The leader must then stop its heartbeats. */

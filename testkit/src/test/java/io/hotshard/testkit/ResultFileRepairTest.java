@@ -105,6 +105,35 @@ final class ResultFileRepairTest {
                 createIncrement(0).sendTo(host).awaitCount());
     }
 
+    /** CopyChecker fails if the follower drops a commit that only it and the leader store. */
+    @ParameterizedTest(name = "hangIntervalMs={0}")
+    @ValueSource(ints = {7, 13, 29, 61})
+    void rebuildsFollowerThatStoresEntriesBeforeTheOtherOne(int hangIntervalMs) throws IOException {
+        writeResultFiles(3, ClusterVersions.V3);
+        writeCheckpoint();
+        ReplicaHost damagedHost = retryWithDamagedFiles(true);
+        while (cluster.getShards().getFirst().findLeader() == damagedHost) {
+            cluster.runFor(1);
+        }
+        while (cluster.getShards().getFirst().findLeader() == null) {
+            cluster.runFor(1);
+        }
+        ReplicaHost leader = cluster.getShards().getFirst().findLeader();
+        ReplicaHost slowHost = cluster.getShards().getFirst().getHosts().stream()
+                .filter(host -> host != leader && host != damagedHost)
+                .findFirst()
+                .orElseThrow();
+        requireState(damagedHost.getOpenCount() == 1, "the replica was rebuilt before the load");
+
+        for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs++) {
+            slowHost.setFsyncHung(elapsedMs % hangIntervalMs != 0);
+            createIncrement(0).sendTo(leader);
+            cluster.runFor(1);
+        }
+
+        assertEquals(2, damagedHost.getOpenCount());
+    }
+
     @Test
     void rebuildsListedFileInClusterVersion2() throws IOException {
         writeResultFiles(3, ClusterVersions.V2);
