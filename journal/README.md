@@ -295,7 +295,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Interval loans kept IDs needlessly, and starved calls that select a row by the time](bugs/clocks-and-ids/interval-loan-regressions.md)
 - [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
 - [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
-- [New transaction IDs sorted below those imported from a restored cluster](bugs/clocks-and-ids/new-ids-sort-below-imported-ids.md)
+- [New transaction IDs sort below those imported from a restored cluster](bugs/clocks-and-ids/new-ids-sort-below-imported-ids.md)
 - [A scheduled call ran before its time after a correction of the clocks](bugs/clocks-and-ids/parked-call-runs-before-its-time.md)
 - [The partition lock starved calls with reserved IDs](bugs/clocks-and-ids/partition-lock-starves-reserved-ids.md)
 - [Calls with a key from the time and a busy row held the partition lock too long](bugs/clocks-and-ids/planned-time-holds-partition-lock.md)

@@ -1,4 +1,4 @@
-# New transaction IDs sorted below those imported from a restored cluster
+# New transaction IDs sort below those imported from a restored cluster
 
 **Found by** a model's review of the [fix for overwritten rows](transaction-overwrites-imported-row.md).
 
@@ -8,8 +8,8 @@ After an import from a restored or recovered cluster, a scan that continued afte
 ## Cause
 The source's IDs have a later [epoch](../../design/id-epochs.md), and an import advanced only the counter.
 
-## Fix
-After the last row, the command raises every shard to the source's epoch with the system function `hotshardRaiseIdEpoch`. The counter starts at the clock's, as in any new epoch, and never at a key.
+## The attempt, which was undone
+Commit 2b69e523 has the code. After the last row, the command raises every shard to the source's epoch with the system function `hotshardRaiseIdEpoch`. The counter starts at the clock's, as in any new epoch, and never at a key.
 The epoch is reached, not exceeded, so repeated imports consume no more epochs. Only a shard whose clock is behind the greatest imported ID takes the next one. The first version lacked that, and continued below such an ID. No stored format changes.
 
 `--id-epoch` states the epoch. Without it, `IdEpochDetector` infers it from each `long` key column of the whole file. It reads a negated key, or `Long.MAX_VALUE` minus one, as that ID, and ignores keys below 2^53.
@@ -31,15 +31,17 @@ These options were rejected by reasoning, and not built:
 | Look for a greater key when a transaction puts its ID | It scans in each such put, cannot see another shard's rows, and decides from one partition. |
 | A line with the epoch in the export | It breaks readers of the file, and CSV and earlier exports lack it. |
 
-## What remains
-No inference is exact: a restored cluster and another generator can write the same file. Only `--id-epoch` covers IDs that are multiplied, old, outside the keys, mixed with other large keys, or of an epoch above 128.
-By the table, a column of other keys between 2^53 and 2^60 that lie close together passes with a probability of about 0.7%. IDs then exceed 2^53, as after a restore.
+## Why it was undone
+The attempt passed its script, but a model's independent test showed three new bugs on real processes:
 
-IDs stay in the old epoch until an import succeeds. A restore of a backup from before the import can continue below the raised epoch.
+| Trigger | Result |
+|---|---|
+| An import of one hour of Snowflake IDs, of which about 4 in 600 hours pass the conditions | A new cluster went to epoch 103, irreversibly. Every call that multiplied its ID by 100 then failed. |
+| A restore of a backup from before an import that had raised the epoch to 32 | IDs fell to epoch 16, although the manual promises that they increase. |
+| An isolation during the import | That partition kept epoch 0, and the import reported success. |
 
-## Cost
-One more commit on each shard, only for a later epoch. A leader of release 0.4.0 lacks the function, so such an import needs upgraded nodes.
+The first needs only plain use, whereas the bug needs a disaster, an export and an import. No inference can be exact, since a restored cluster and another generator can write the same file.
+The option alone would have kept the other two bugs.
 
 ## Tests
-`ExactImportTest.continuesAboveIdsOfRecoveredSource` and `continuesInEpochOfOption`, and `IdEpochDetectorTest`, whose `infersEpochOfMultipliedId` is expected to fail.
-`ImportedIdTest.continuesAboveIdsOfRestoredSource` has no command, so it now sends the command's last call itself.
+`ImportedIdTest.continuesAboveIdsOfRestoredSource` and `reproductions/found/follow-up/new-ids-sort-below-restored-source` are expected to fail. `reproductions/found/epochs` has the scripts of the attempt's bugs.

@@ -19,7 +19,7 @@ The command first sends a call without rows to every shard, because an ID of any
 | Raise the shard that stores the row | Each shard continued directly above its own greatest key, among the keys of the others. |
 | Raise all shards, with a margin of a day | An import cannot tell an ID from another number. Two clusters that had imported the same 15-digit keys continued at the same ID, and 460,000 rows were overwritten. |
 
-An import now never moves the counter beyond the clock. A file does not say which columns are IDs, but the later transaction does: it puts a row whose key it has just computed from its ID.
+An import now never moves the IDs beyond the clock. A file does not say which columns are IDs, but the later transaction does: it puts a row whose key it has just computed from its ID.
 
 **The third attempt checks that put** (`IdKeys`, `IdDependentKeys.runFunction`). If the row already exists, the execution is discarded, and the call runs again with a higher ID. The number of skipped IDs doubles each time, up to 2^20.
 Any ID is legal, so a wrong guess costs only an execution. Nothing is stored, so the check also holds after a failover, a move or a restore, and for earlier imports. A key that is no ID moves the counter only if the counter reaches it.
@@ -60,4 +60,4 @@ The check reads the store once for each such put, and for each put with a string
 | `churn` | 1820/1896, 1668/1743 |
 
 ## Tests
-`ExactImportTest` and `ImportedIdTest`. `keepsImportedRowsWhoseKeysHaveOffset` is expected to fail.
+`ExactImportTest` and `ImportedIdTest`. `keepsImportedRowsWhoseKeysHaveOffset` and `continuesAboveIdsOfRestoredSource` are expected to fail.

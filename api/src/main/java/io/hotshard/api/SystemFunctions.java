@@ -24,29 +24,15 @@ public final class SystemFunctions {
             .makeBulk()
             .writes((context, step) -> Result.ok(((Host) context).deleteRows(step)));
 
-    public static final TransactionFunction<SourceId, Empty> RAISE_ID_EPOCH = TransactionFunction.define(
-                    "hotshardRaiseIdEpoch", SourceId.class, Empty.class)
-            .homeIn(HOME_KIND, SourceId::homeId)
-            .makeBulk()
-            .writes((context, source) -> {
-                ((Host) context).raiseIdEpoch(source.lastId());
-                return Result.ok();
-            });
-
-    static final List<TransactionFunction<?, ?>> FUNCTIONS = List.of(IMPORT_ROWS, DELETE_ROWS, RAISE_ID_EPOCH);
+    static final List<TransactionFunction<?, ?>> FUNCTIONS = List.of(IMPORT_ROWS, DELETE_ROWS);
     static final Schema SCHEMA = Schema.describeDeclarations(List.of(), FUNCTIONS, null);
 
-    /** The engine's context, which implements these functions. It refuses any other caller. */
+    /** The engine's context, which implements both functions. It refuses any other caller. */
     public interface Host {
         ImportResult importRows(RowBatch batch);
 
         DeletionResult deleteRows(DeletionStep step);
-
-        void raiseIdEpoch(long sourceId);
     }
-
-    /** The later transaction IDs of the home partition's shard must exceed lastId, which another cluster has issued. */
-    public record SourceId(long homeId, long lastId) {}
 
     /** What happens to a row whose key is stored with another value. */
     public enum ConflictPolicy {

@@ -11,7 +11,6 @@ import io.hotshard.cli.importing.TableImport;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
-import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.server.deploy.TableResolver;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -75,18 +74,8 @@ final class ImportCommand extends BaseCommand {
             description = "The version of the cluster's application whose fields FILE has. Default: the running one.")
     private @Nullable Path applicationJar;
 
-    @Option(
-            names = "--id-epoch",
-            paramLabel = "EPOCH",
-            description = "The source's greatest transaction ID divided by 2^53. Later IDs exceed those of that epoch,"
-                    + " which cannot be undone. Default: inferred from the keys.")
-    private @Nullable Integer idEpoch;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (idEpoch != null) {
-            IdEpochs.checkImportedEpoch(idEpoch);
-        }
         boolean isCsv = format == null ? fileName.matches("(?is).*\\.[ct]sv") : format != FileFormat.JSONL;
         if (!isCsv && !encoding.equals(StandardCharsets.UTF_8)) {
             throw createUsageError(
@@ -112,10 +101,6 @@ final class ImportCommand extends BaseCommand {
                     PROGRESS_INTERVAL_SECONDS,
                     TimeUnit.SECONDS);
             tableImport.importRows(source);
-            int epoch = tableImport.continueIdEpoch(idEpoch);
-            if (epoch > 0) {
-                getErrorOutput().println("Transaction IDs continue above those of epoch " + epoch);
-            }
         } catch (IOException | RuntimeException e) {
             getErrorOutput().println("Stopped after " + formatCounts(tableImport.getCounts(), startNs));
             throw e;

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,34 +151,6 @@ final class ExactImportTest {
         }
     }
 
-    /** A recovery of the source has raised its IDs by 2^53. */
-    @Test
-    void continuesAboveIdsOfRecoveredSource() throws Exception {
-        long importedId = callPay(1, 1) + (1L << 53);
-
-        importPayments(1, List.of(importedId));
-        importPayments(1, List.of(importedId));
-
-        for (long homeId = 0; homeId < 12; homeId++) {
-            long nextId = callPay(homeId, 1);
-            assertTrue(nextId > importedId && nextId >> 53 == 1, "homeId=" + homeId + ", nextId=" + nextId);
-        }
-    }
-
-    @Test
-    void continuesInEpochOfOption() throws Exception {
-        long importedId = callPay(1, 1) + (1L << 53);
-
-        importPayments(1, List.of(importedId), "--id-epoch=0");
-        assertEquals(0, callPay(1, 1) >> 53);
-
-        importPayments(1, List.of(7L), "--id-epoch=200");
-        assertEquals(200, callPay(1, 1) >> 53);
-
-        String refusal = runCommand(1, "import", "payments", "-", "--id-epoch=879");
-        assertTrue(refusal.contains("epoch=879"), refusal);
-    }
-
     private long callPay(long homeId, long venueId) throws IOException {
         String arguments = "{\"homeId\":" + homeId + ",\"venueId\":" + venueId + "}";
         return MAPPER.readTree(runCommand(0, "call", "pay", arguments))
@@ -187,16 +158,13 @@ final class ExactImportTest {
                 .asLong();
     }
 
-    private void importPayments(long venueId, List<Long> paymentIds, String... options) throws IOException {
+    private void importPayments(long venueId, List<Long> paymentIds) throws IOException {
         Path file = Files.write(
                 directory.resolve("payments"),
                 paymentIds.stream()
                         .map(id -> "{\"venueId\":" + venueId + ",\"paymentId\":" + id + ",\"cents\":500}")
                         .toList());
-        runCommand(
-                0,
-                Stream.concat(Stream.of("import", "payments", file.toString()), Stream.of(options))
-                        .toArray(String[]::new));
+        runCommand(0, "import", "payments", file.toString());
     }
 
     private static void insertVenues(Connection database) throws Exception {

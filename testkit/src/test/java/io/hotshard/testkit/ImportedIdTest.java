@@ -146,15 +146,16 @@ final class ImportedIdTest {
         assertEquals(2 * IMPORTED_ROW_COUNT + 20, requests.exportTable(TICKETS).size());
     }
 
-    /** Each restore of the source has raised its IDs by 2^57. The command infers the epoch, as ExactImportTest checks. */
+    /** Each restore of the source has raised its IDs by 2^57. */
     @Test
+    @ExpectedToFail(
+            value = "an import cannot tell an ID from another number",
+            withExceptions = AssertionFailedError.class)
     void continuesAboveIdsOfRestoredSource() {
         Order order = new Order(shopId, shopId, KeyFormula.ID);
         long importedId = callFunction(PAY, order).transactionId() + (1L << 57);
 
         importRows(PAYMENTS, List.of(new Payment(shopId, importedId, 500)));
-        long homeId = SystemFunctions.HOME_KIND.getPartitionId(PARTITION.hashPartition(shopId));
-        callFunction(SystemFunctions.RAISE_ID_EPOCH, new SystemFunctions.SourceId(homeId, importedId));
 
         assertTrue(callFunction(PAY, order).transactionId() > importedId);
     }

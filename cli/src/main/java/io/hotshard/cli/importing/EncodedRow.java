@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /** A row of the input. bytes is its part of a {@link RowBatch}. */
 @SuppressWarnings("ArrayRecordComponent")
-record EncodedRow(long lineNumber, long partitionHash, long firstKey, long secondKey, byte[] bytes) {
+record EncodedRow(long lineNumber, long partitionHash, byte[] bytes) {
     /** Runs the row's constructor, so that no function later fails to read it. buffer is scratch space. */
     static <R extends Record> EncodedRow encodeRow(Table<R> table, long lineNumber, byte[] json, ByteWriter buffer) {
         try {
@@ -25,15 +25,12 @@ record EncodedRow(long lineNumber, long partitionHash, long firstKey, long secon
                         "the row has " + valueLength + " bytes; the limit is " + Limits.MAX_ROW_BYTES);
             }
             long partitionId = codec.getPartitionId(row);
-            long firstKey = codec.getFirstKey(row);
-            long secondKey = codec.getSecondKey(row);
             buffer.writeSignedVarLong(partitionId);
-            buffer.writeSignedVarLong(firstKey);
-            buffer.writeSignedVarLong(secondKey);
+            buffer.writeSignedVarLong(codec.getFirstKey(row));
+            buffer.writeSignedVarLong(codec.getSecondKey(row));
             buffer.writeSizedBytes(buffer.getArray(), 0, valueLength);
             byte[] bytes = Arrays.copyOfRange(buffer.getArray(), valueLength, buffer.getLength());
-            return new EncodedRow(
-                    lineNumber, table.getPartitionKind().hashPartition(partitionId), firstKey, secondKey, bytes);
+            return new EncodedRow(lineNumber, table.getPartitionKind().hashPartition(partitionId), bytes);
         } catch (HotshardException | IllegalArgumentException e) {
             throw new LineException(lineNumber, String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {

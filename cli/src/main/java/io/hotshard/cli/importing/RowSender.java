@@ -7,7 +7,6 @@ import io.hotshard.api.SystemFunctions.ConflictPolicy;
 import io.hotshard.api.SystemFunctions.ImportResult;
 import io.hotshard.api.SystemFunctions.RowBatch;
 import io.hotshard.api.SystemFunctions.RowCounts;
-import io.hotshard.api.SystemFunctions.SourceId;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.HotshardClient;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,20 +65,9 @@ final class RowSender {
      * An ID of any shard can become the key of a row in the table.
      */
     void advanceTransactionIds() {
-        callEveryShard(homeHash -> sendRows(homeHash, new byte[0]));
-    }
-
-    /** Blocks until the transaction IDs of every shard exceed sourceId and those that its epoch has reached by now. */
-    void raiseIdEpoch(long sourceId) {
-        callEveryShard(homeHash -> client.callAsync(
-                SystemFunctions.RAISE_ID_EPOCH,
-                new SourceId(SystemFunctions.HOME_KIND.getPartitionId(homeHash), sourceId)));
-    }
-
-    private void callEveryShard(LongFunction<CompletableFuture<?>> callSender) {
         Map<Integer, CompletableFuture<?>> callsByShardId = new HashMap<>();
-        for (ShardRange range : client.getDirectory().getRangeMap().getRanges()) {
-            callsByShardId.computeIfAbsent(range.shardId(), _ -> callSender.apply(range.firstHash()));
+        for (ShardRange range : initialRanges.getRanges()) {
+            callsByShardId.computeIfAbsent(range.shardId(), _ -> sendRows(range.firstHash(), new byte[0]));
         }
         try {
             callsByShardId.values().forEach(CompletableFuture::join);

@@ -5,7 +5,6 @@ import io.hotshard.api.SystemFunctions.RowCounts;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.HotshardClient;
-import io.hotshard.engine.batch.IdEpochs;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,12 +28,10 @@ public final class TableImport {
 
     private final Table<?> table;
     private final RowSender sender;
-    private final IdEpochDetector epochDetector;
 
     public TableImport(HotshardClient client, Table<?> table, ConflictPolicy onConflict) {
         this.table = table;
         this.sender = new RowSender(client, table, onConflict);
-        this.epochDetector = new IdEpochDetector(table);
     }
 
     /** Returns the counts of the committed calls. Thread-safe. */
@@ -58,21 +55,6 @@ public final class TableImport {
             }
         }
         sender.awaitCalls();
-    }
-
-    /**
-     * Continues all shards' transaction IDs in sourceEpoch, or if that is null, in the epoch of the IDs in the keys of
-     * {@link #importRows}. Returns that epoch.
-     */
-    public int continueIdEpoch(@Nullable Integer sourceEpoch) {
-        long sourceId = sourceEpoch != null
-                ? IdEpochs.createId(sourceEpoch, 0)
-                : epochDetector.inferLastId(System.currentTimeMillis());
-        int epoch = IdEpochs.getEpoch(sourceId);
-        if (epoch > 0) {
-            sender.raiseIdEpoch(sourceId);
-        }
-        return epoch;
     }
 
     private boolean tryStartChunk(
@@ -107,9 +89,6 @@ public final class TableImport {
     }
 
     private void sendChunk(EncodedChunk chunk) throws InterruptedException {
-        for (List<EncodedRow> rows : chunk.rowsByQueueId().values()) {
-            rows.forEach(row -> epochDetector.recordKeys(row.firstKey(), row.secondKey()));
-        }
         sender.addRows(chunk.rowsByQueueId());
         if (chunk.error() != null) {
             sender.awaitCalls();

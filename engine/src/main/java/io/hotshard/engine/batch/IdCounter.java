@@ -15,7 +15,7 @@ final class IdCounter {
     static final long MAX_ORIGIN_MS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
     /** More IDs than an executor can allocate in a millisecond. */
-    static final long MAX_IDS_PER_MILLI = 4096;
+    private static final long MAX_IDS_PER_MILLI = 4096;
 
     /** Reached after 65 years. A later clock is ignored, which leaves 2^49 IDs in the epoch. */
     private static final long MAX_CLOCK_COUNTER = (1L << IdEpochs.COUNTER_BITS) - (1L << 49);

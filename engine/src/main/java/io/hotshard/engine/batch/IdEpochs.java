@@ -1,7 +1,5 @@
 package io.hotshard.engine.batch;
 
-import io.hotshard.api.InvalidArgumentException;
-
 /**
  * The layout of a shard's IDs: {@code epoch << 53 | counter}. The counter follows the clocks. A recovery or a restore starts a
  * later epoch, whose IDs exceed those of the lost history whatever the clocks were.
@@ -31,20 +29,7 @@ public final class IdEpochs {
         return getEpoch(lastId) + RESTORE_INCREMENT <= MAX_EPOCH;
     }
 
-    /** Throws InvalidArgumentException unless a cluster that continues in epoch can still be restored. */
-    public static void checkImportedEpoch(int epoch) {
-        int maxEpoch = MAX_EPOCH - RESTORE_INCREMENT;
-        if (epoch < 0 || epoch > maxEpoch) {
-            throw new InvalidArgumentException("the ID epoch=" + epoch + " is not between 0 and " + maxEpoch);
-        }
-    }
-
-    /** Returns the counter at which a shard with the default origin and correct clocks starts a term or an epoch at timeMs. */
-    public static long computeClockCounter(long timeMs) {
-        return (timeMs - IdCounter.MAX_ORIGIN_MS) * IdCounter.MAX_IDS_PER_MILLI;
-    }
-
-    public static long createId(int epoch, long counter) {
+    static long createId(int epoch, long counter) {
         return (long) epoch << COUNTER_BITS | counter;
     }
 }

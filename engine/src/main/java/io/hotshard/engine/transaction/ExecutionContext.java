@@ -89,11 +89,6 @@ final class ExecutionContext extends AbstractTransactionContext implements Syste
         return requireTransaction().deleteRows(step);
     }
 
-    @Override
-    public void raiseIdEpoch(long sourceId) {
-        requireTransaction().raiseIdEpoch(sourceId);
-    }
-
     private Transaction requireTransaction() {
         checkCallingThread();
         return transaction;

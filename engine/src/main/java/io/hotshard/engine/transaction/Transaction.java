@@ -13,7 +13,6 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.EncodedKey;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.RowCodec;
-import io.hotshard.engine.batch.IdEpochs;
 import io.hotshard.engine.batch.ScheduledCallHeader;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
@@ -450,18 +449,6 @@ public final class Transaction {
 
     SystemFunctions.DeletionResult deleteRows(SystemFunctions.DeletionStep step) {
         return new PartitionDeleter(this, rows, requireCallOf(SystemFunctions.DELETE_ROWS).catalog, step).deleteRows();
-    }
-
-    void raiseIdEpoch(long sourceId) {
-        requireCallOf(SystemFunctions.RAISE_ID_EPOCH);
-        int epoch = IdEpochs.getEpoch(sourceId);
-        IdEpochs.checkImportedEpoch(epoch);
-        metadata.raiseLastId(IdEpochs.createId(epoch, 0));
-        metadata.skipIdsOfOtherClusters();
-        // The source's clocks were ahead. Two clusters that both continued at sourceId would issue the same IDs.
-        if (metadata.getLastId() < sourceId) {
-            metadata.raiseLastId(IdEpochs.createId(epoch + 1, 0));
-        }
     }
 
     private TransactionCall requireCallOf(TransactionFunction<?, ?> function) {
