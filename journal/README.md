@@ -224,6 +224,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
 - [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
 - [The manual's `isolate` before a restore was refused](bugs/backup/isolate-before-restore.md)
+- [The latest cut of a cluster that was recovered without rows is empty](bugs/backup/latest-cut-follows-accepted-loss.md)
 - [The archive listed times that needed a stopped borrower of another slice](bugs/backup/listed-time-needs-stopped-borrower.md)
 - [An S3 listing that ended after its headers was not retried](bugs/backup/listing-without-body-is-not-retried.md)
 - [An outdated directory ended an abandonment](bugs/backup/outdated-directory-ends-abandonment.md)

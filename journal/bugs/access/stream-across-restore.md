@@ -8,4 +8,8 @@
 
 **Fix.** `JsonChangeFeed` ends with `HISTORY_LOST` if a version has another name for a selected ID. It gets that version before it writes any of its changes.
 
-**Tests.** `ChangeFeedTest.refusesATableIdThatARestoreHasGivenToAnotherTable`, and `reproductions/found/consumers/stream-across-restore-delivers-forbidden-table`.
+A second independent test found the opposite case: if the selected name gets another ID, no change arrives, so the stream sent only cursors. The check now covers both, and the HTTP route repeats it with each cursor.
+
+**Limit.** `hotshard changes` and a Java feed stay silent in that second case. The manual tells operators to keep clients away from a cluster that is being restored.
+
+**Tests.** `ChangeFeedTest.refusesATableWhoseNameOrIdARestoreHasChanged`, `reproductions/found/consumers/stream-across-restore-delivers-forbidden-table` and `reproductions/found/epochs/stream-across-restore-misses-renumbered-table`.

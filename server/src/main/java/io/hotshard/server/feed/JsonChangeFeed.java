@@ -75,7 +75,7 @@ public final class JsonChangeFeed implements AutoCloseable {
      * Returns only after the last page.
      *
      * @param isServing tells whether other nodes can read a shard. Unless it is null, this throws UNAVAILABLE if the reader
-     *     should try another node.
+     *     should try another node, and also polls the source of declarations, which must not block.
      */
     public void writePages(ChangeJsonWriter output, @Nullable Predicate<UnreadableShard> isServing)
             throws IOException, InterruptedException {
@@ -108,6 +108,7 @@ public final class JsonChangeFeed implements AutoCloseable {
             if (isServing != null && !page.isLast() && (isIdle || System.nanoTime() - nextCheckNs >= 0)) {
                 nextCheckNs = System.nanoTime() + CURSOR_INTERVAL.toNanos();
                 feed.requireReadableShards(isIdle, isServing);
+                requireSelectedIds(source.fetchDeclarations(0).catalog());
             }
         } while (!page.isLast());
     }
@@ -134,23 +135,26 @@ public final class JsonChangeFeed implements AutoCloseable {
     }
 
     private void setTables(Catalog catalog, ChangeJsonWriter output) {
+        requireSelectedIds(catalog);
         for (Table<?> table : catalog.getTables()) {
-            requireSelectedName(table);
             declaredTablesById.put(table.getId(), table);
         }
         // A version that this feed has skipped can have appended fields to a table that catalog no longer declares.
         declaredTablesById.values().forEach(table -> output.setTable(table, catalog.getHistory()));
     }
 
-    /** No deploy changes a table's name, but a restore replaces all declarations. The token was checked for the selected name. */
-    private void requireSelectedName(Table<?> table) {
-        String selectedName = selectedTableNamesById.get(table.getId());
-        if (selectedName != null && !selectedName.equals(table.getName())) {
-            throw new HotshardException(
-                    ErrorCode.HISTORY_LOST,
-                    Outcome.NOT_APPLIED,
-                    "a restore has given tableId=" + table.getId() + " of table '" + selectedName
-                            + "' to another table; start the feed again without a cursor");
+    /** No deploy changes a table's name or ID, but a restore replaces all declarations. The token was checked for the selected name. */
+    private void requireSelectedIds(Catalog catalog) {
+        for (Table<?> table : catalog.getTables()) {
+            selectedTableNamesById.forEach((tableId, name) -> {
+                if ((tableId == table.getId()) != name.equals(table.getName())) {
+                    throw new HotshardException(
+                            ErrorCode.HISTORY_LOST,
+                            Outcome.NOT_APPLIED,
+                            "after a restore, tableId=" + tableId + " is no longer that of table '" + name
+                                    + "'; start the feed again without a cursor");
+                }
+            });
         }
     }
 

@@ -62,6 +62,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed through the Java client and over HTTP. */
@@ -416,8 +418,9 @@ final class ChangeFeedTest {
         assertTrue(body.contains("\"limit\":7"), body);
     }
 
-    @Test
-    void refusesATableIdThatARestoreHasGivenToAnotherTable() throws IOException, InterruptedException {
+    @ParameterizedTest(name = "declaration={0}")
+    @ValueSource(strings = {"2, \"notes\"", "3, \"copies\""})
+    void refusesATableWhoseNameOrIdARestoreHasChanged(String declaration) throws IOException, InterruptedException {
         startCluster(
                 1, Transport.LOOPBACK, Map.of(), addCopiesTable(CounterJar.BASE).buildJar(directory));
         String cursor = requestCopiesCursor();
@@ -425,7 +428,7 @@ final class ChangeFeedTest {
         deployJar(addCopiesTable(CounterJar.BASE.appendField("long", "limit", "7L")));
         incrementCounter(1);
         Path restoredJar = addCopiesTable(CounterJar.BASE)
-                .replaceCode("\"copies\"", "\"notes\"")
+                .replaceCode("2, \"copies\"", declaration)
                 .buildJar(directory);
         var restored = new JsonChangeFeed.Declarations(
                 TableResolver.loadRunningDeclarations(cluster.file).version(),
