@@ -10,6 +10,7 @@
 
 A second independent test found the opposite case: if the selected name gets another ID, no change arrives, so the stream sent only cursors. The check now covers both, and the HTTP route repeats it with each cursor.
 
-**Limit.** `hotshard changes` and a Java feed stay silent in that second case. The manual tells operators to keep clients away from a cluster that is being restored.
+**Open.** `hotshard changes` stays silent in that second case. A Java feed has no declarations of the cluster, so with an unlimited token it decodes the other table's rows as its own
+(`reproductions/found/epochs/java-feed-across-restore-delivers-other-table`). No fix was attempted. Ending every feed that spans a restore would also stop the consumers whose tables keep their IDs, which work today. The manual tells operators to keep clients away from a cluster that is being restored.
 
 **Tests.** `ChangeFeedTest.refusesATableWhoseNameOrIdARestoreHasChanged`, `reproductions/found/consumers/stream-across-restore-delivers-forbidden-table` and `reproductions/found/epochs/stream-across-restore-misses-renumbered-table`.

@@ -44,4 +44,4 @@ The first needs only plain use, whereas the bug needs a disaster, an export and 
 The option alone would have kept the other two bugs.
 
 ## Tests
-`ImportedIdTest.continuesAboveIdsOfRestoredSource` and `reproductions/found/follow-up/new-ids-sort-below-restored-source` are expected to fail. `reproductions/found/epochs` has the scripts of the attempt's bugs.
+`ImportedIdTest.continuesAboveIdsOfRestoredSource` and `reproductions/found/follow-up/new-ids-sort-below-restored-source` are expected to fail. `reproductions/found/epochs/snowflake-import-overflows-multiplied-ids` guards against the first bug of the attempt. Commit ddc27ce6 has scripts for the other two, which need its code.
