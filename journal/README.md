@@ -224,6 +224,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
 - [The export of a cut exhausted the heap](bugs/backup/export-of-cut-exhausts-heap.md)
 - [The manual's `isolate` before a restore was refused](bugs/backup/isolate-before-restore.md)
+- [The latest cut of a cluster that was recovered without rows is empty](bugs/backup/latest-cut-follows-accepted-loss.md)
 - [The archive listed times that needed a stopped borrower of another slice](bugs/backup/listed-time-needs-stopped-borrower.md)
 - [An S3 listing that ended after its headers was not retried](bugs/backup/listing-without-body-is-not-retried.md)
 - [An outdated directory ended an abandonment](bugs/backup/outdated-directory-ends-abandonment.md)
@@ -295,7 +296,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Interval loans kept IDs needlessly, and starved calls that select a row by the time](bugs/clocks-and-ids/interval-loan-regressions.md)
 - [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
 - [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
-- [New transaction IDs sorted below those imported from a restored cluster](bugs/clocks-and-ids/new-ids-sort-below-imported-ids.md)
+- [New transaction IDs sort below those imported from a restored cluster](bugs/clocks-and-ids/new-ids-sort-below-imported-ids.md)
 - [A scheduled call ran before its time after a correction of the clocks](bugs/clocks-and-ids/parked-call-runs-before-its-time.md)
 - [The partition lock starved calls with reserved IDs](bugs/clocks-and-ids/partition-lock-starves-reserved-ids.md)
 - [Calls with a key from the time and a busy row held the partition lock too long](bugs/clocks-and-ids/planned-time-holds-partition-lock.md)
@@ -652,6 +653,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
 - [Many leaders moved to the same node at once](bugs/replication/leaders-move-as-a-herd.md)
 - [Leaders moved to slow nodes, and stayed there](bugs/replication/leaders-move-to-slow-nodes.md)
+- [A follower dropped commits that it had acknowledged after asking for its permit](bugs/replication/open-replica-outruns-its-permit.md)
 - [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
 - [A running outdated replica blocked `recover --destroyed-nodes`](bugs/replication/outdated-vote-cancels-waiver.md)
 - [Calls within all limits built entries that nothing could read](bugs/replication/oversized-entries.md)
