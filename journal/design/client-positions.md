@@ -43,7 +43,13 @@ about 2 µs to parse a header of 16 positions, once for each request, and 60 ns 
 - Only the shard that a client has called is checked, not the owner of a row that the call borrowed.
 - A Java client whose cluster file has no `clusterId` takes a new cluster with the same addresses and tokens for the old one.
 - If the lost history had a recovery and the clocks have gone back since, the new recovery can count as the earlier one. Clients that saw the lost one
-  then get `COMMIT_MISSING` until they restart. Trusting their term would let a forged one use up the terms.
+  then get `COMMIT_MISSING` until they restart. A repeated `recover --shard` ends that once the clocks have passed the lost recovery
+  (`ClientPositionTest.failsOnceAfterRepeatedRecoveryWhoseClocksFollowLostRecovery`).
+
+### An attempt to trust the client's term
+The leader kept the highest claimed term, up to the bound that a wrong clock can reach, so that no claim could use up the terms. A recovery started above it.
+`failsOnceAfterRecoveryWhoseClocksPrecedeLostRecovery` then passed. But one forged position raised the epoch above the clock, which then no longer separated
+recoveries: with correct clocks, a new one took the lost one's epoch, 450359964 (`reusesNoRecoveryEpochAfterForgedPosition`). That reuses lost terms, so it was undone.
 
 ## Tests
 The random simulations fail on either error; a planted false alarm was found in seed 0. 150 new seeds each with relays and with a changing placement had none.

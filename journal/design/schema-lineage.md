@@ -40,6 +40,17 @@ can run on the shards that have no rows of the lost one. The others then stop un
 
 A returning node's HTTP front end encodes arguments by the lost schema until it has the directory's state, as a Java client that was compiled against that jar does.
 
+The later checks of a replaced jar, and the wait of `deploy` for all shards, close neither: both reproduce in `DeploymentScenarioTest`, whose nodes
+have no front end, so that the second test checks the version that a returning node starts with. Two fixes were built in the simulator, and undone.
+
+| Attempt | It fixed | It broke |
+|---|---|---|
+| A replaced jar with a new schema waits for all caches, as a command does | `runsNoReplacedJarThatConflictsWithLostDeploy` | `runsReplacedJarAfterRestartOfAllNodesButOne`: with one node dead, a node with the new jar still ran nothing after 60 s |
+| A restarted node runs its stored deployment only after a round trip to the controller | `runsNoLostJarOnNodeThatReturnsAfterConflictingDeploy` | `runsStoredDeploymentAfterRestartWhileDirectoryIsDown`: that node still ran nothing after 60 s |
+
+Each trades a fault outside the model for an outage within it. The running nodes cannot distinguish the first row's two runs, nor know of a node that
+their copies do not list. Delaying only the front end would reduce the second outage to that node's HTTP calls. That was not built, nor was a schema digest in each call.
+
 The digest is that of the schema's JSON without default values, so a new component of `Schema` must default to zero, null or empty (`SchemaLineageTest.keepsDigestOfSchema`).
 
 ## Changed tests

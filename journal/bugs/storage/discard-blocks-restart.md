@@ -28,9 +28,17 @@ with the flag `acknowledgementsSuspended`, and a restart without the checkpoint 
 
 - **Some candidate reaches the floor.** The follower discards only if the permit shows a majority of others to store its whole log.
 - **The floor covers every acknowledgement.** The follower acknowledges nothing and does not stand until the flag is durably cleared.
-- **The flag is optional.** It is stored once the disk is writable. Without it, the floor is the log's last position, as before.
+- **The flag precedes every later entry.** Without it, the floor is the log's last position, as before.
 
 Refusing entries after a discard was rejected by reasoning: a follower that writes its own checkpoint would fall behind meanwhile.
+
+### An entry that preceded the floor
+A model's review of the code found that the floor was stored only at the next poll, or once the disk was writable. An entry that arrived with
+the permit was stored first. After a power loss between the two writes, the follower had the longest log and no flag, and no replica was elected.
+Cluster version 3 resumes such a shard by a [transfer of the suffix](../recovery/recover-loses-log-behind-damaged-checkpoint.md). With version 2, it reproduced.
+
+The follower now queues the floor before any later entry, and ignores entries while its disk cannot store the floor. The leader sends them again.
+`VoteFloorTest.resumesAfterFullPowerLossIfDiskIsUnwritableAtDiscard` and five cases of `resumesAfterFullPowerLossWhileFollowerStoresFloor` fail without that.
 
 ## Cost
 The hard state has format version 4, with 17 more bytes; versions 2 and 3 are still read. Each discard writes it twice.

@@ -46,8 +46,9 @@ too small for two checkpoints goes through this repeatedly under load. The repli
 - Other files can take the freed space, as independent testing showed. The replica then stays without a checkpoint, which `status` reports.
 - Result files are not discarded, so a disk that results fill still waits for their expiry.
 - A shard with one replica has no other copy, so it still needs the space for an increment. Freeing later segments first
-  would need a log with holes, which is a new format, and was not built (`UnreplicatedFullDiskTest`). Two more ways were rejected by reasoning.
-  Discarding the log and writing the rows from memory loses all data at a crash. Rewriting later segments without their superseded rows changes
+  would need a log with holes, which is a new format, and was not built (`UnreplicatedFullDiskTest`). Discarding the log and writing the rows from
+  memory was built, and undone. Writes resumed, but a power loss after the discard left the only replica with none of its 1,010 entries
+  (`keepsRowsAtPowerLossOnFullDisk`). Rewriting later segments without their superseded rows was rejected by reasoning: it changes
   committed entries, so a backup or a new replica that reads only a prefix would get parts of transactions.
 - A new replica still leaves room for the next checkpoint of its node's other replicas.
 

@@ -135,7 +135,7 @@ final class Follower implements Role {
         if (append.previous().index() <= appliedPosition.index()) {
             resetLogWithGap(append.header());
         }
-        if (context.isInstallingCheckpoint()) {
+        if (context.isInstallingCheckpoint() || (!append.entries().isEmpty() && !context.trySaveVoteFloor())) {
             responseDue = true;
         } else if (context.hasLogGap()) {
             rejectionHint = appliedPosition;

@@ -245,11 +245,23 @@ final class ReplicaContext {
                 pendingResumeCount++;
                 log.saveHardState(hardState.encodeBytes(), () -> pendingResumeCount--);
             }
-        } else if (unsavedVoteFloor != null && diskState != DiskState.UNWRITABLE) {
-            hardState = hardState.withVoteFloor(unsavedVoteFloor, true);
-            unsavedVoteFloor = null;
-            saveHardState();
+        } else {
+            trySaveVoteFloor();
         }
+    }
+
+    /** Returns false while the disk has no space for the floor of a discard, which must precede every later entry. */
+    boolean trySaveVoteFloor() {
+        if (unsavedVoteFloor == null || !checkpoints.isCheckpointDiscarded()) {
+            return true;
+        }
+        if (diskState == DiskState.UNWRITABLE) {
+            return false;
+        }
+        hardState = hardState.withVoteFloor(unsavedVoteFloor, true);
+        unsavedVoteFloor = null;
+        saveHardState();
+        return true;
     }
 
     /** Returns whether a restart would use the log's entries, both for the rows and in votes. */

@@ -1,10 +1,17 @@
 package io.hotshard.replication;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.protocol.ClusterVersions;
+import io.hotshard.replication.Message.DiscardPermit;
+import io.hotshard.replication.TestCluster.Packet;
+import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.storage.log.LogPosition;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +54,28 @@ final class VoteFloorTest {
 
         cluster.waitUntilConverged();
         assertEquals(1, leader.log.getTerm(committedIndex));
+    }
+
+    @Test
+    void resumesAfterFullPowerLossIfDiskIsUnwritableAtDiscard() {
+        long committedIndex = deliverPermitAndEntry(DiskState.UNWRITABLE);
+        cluster.runForMs(20);
+
+        assertResumesAfterPowerLoss(committedIndex);
+    }
+
+    @ParameterizedTest(name = "operationCount={0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+    void resumesAfterFullPowerLossWhileFollowerStoresFloor(int operationCount) {
+        long committedIndex = deliverPermitAndEntry(DiskState.EXHAUSTED);
+        follower.files.crashAfterOperations(operationCount);
+        try {
+            cluster.runForMs(20);
+        } catch (UncheckedIOException e) {
+            assertInstanceOf(MemoryFileSystem.CrashException.class, e.getCause());
+        }
+
+        assertResumesAfterPowerLoss(committedIndex);
     }
 
     @Test
@@ -141,6 +170,38 @@ final class VoteFloorTest {
         follower.startProcess();
         otherFollower.startProcess();
         return keptIndex;
+    }
+
+    /** The follower receives both between two polls, and no other replica stores the entry. Returns a committed index. */
+    private long deliverPermitAndEntry(DiskState diskState) {
+        long committedIndex = cluster.commitBatches(200);
+        compactFollowerLog();
+        cluster.waitUntilConverged();
+        follower.replica.setDiscardRequested(true);
+        List<Packet> permits = cluster.capturePackets(true, packet -> packet.decodeMessage() instanceof DiscardPermit);
+        cluster.waitUntil(1_000, () -> !permits.isEmpty());
+        List<Packet> appends = cluster.capturePackets(true, _ -> true);
+        leader.setLogStalled(true);
+        leader.appendBatch(10);
+        cluster.runForMs(20);
+        follower.replica.setDiskState(diskState);
+        follower.runInput(() -> Stream.concat(permits.stream(), appends.stream())
+                .filter(packet -> packet.receiverNodeId() == follower.nodeId)
+                .forEach(packet -> follower.replica.receiveFrame(packet.senderNodeId(), packet.frame())));
+        assertTrue(follower.store.isCheckpointDiscarded());
+        return committedIndex;
+    }
+
+    /** From cluster version 3 on, a SuffixTransfer would also resume the shard. */
+    private void assertResumesAfterPowerLoss(long committedIndex) {
+        cluster.clusterVersion = ClusterVersions.V2;
+        cluster.nodes.forEach(TestNode::losePower);
+        leader.setLogStalled(false);
+        cluster.healNetwork();
+        cluster.nodes.forEach(TestNode::startProcess);
+
+        cluster.waitUntilConverged();
+        assertEquals(1, leader.log.getTerm(committedIndex));
     }
 
     private void discardFollowerCheckpoint() {

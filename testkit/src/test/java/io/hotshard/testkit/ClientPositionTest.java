@@ -5,6 +5,7 @@ import static io.hotshard.api.ErrorCode.COMMIT_MISSING;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -22,6 +23,7 @@ import io.hotshard.client.core.LatestPositions;
 import io.hotshard.client.core.SeenPositions;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.protocol.HistoryPosition;
+import io.hotshard.replication.Terms;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
@@ -35,11 +37,14 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** All replicas of a shard lose a commit that only a client has seen. */
 final class ClientPositionTest {
     private static final int SHARD_ID = 0;
     private static final int SETTLING_MS = 1_000;
+    private static final long CLOCK_OFFSET_MS = Scenario.HOUR_MS;
     private static final Command COMMAND = new Command(1, List.of(new CounterId(1, 0)), "");
     private static final HistoryPosition FORGED_POSITION = new HistoryPosition(Long.MAX_VALUE, 1, Long.MAX_VALUE);
 
@@ -88,6 +93,45 @@ final class ClientPositionTest {
         assertEquals(COMMIT_LOST, client.callFunction(INCREMENT));
         assertEquals(2L, client.callFunction(INCREMENT));
         assertFalse(hasWarning());
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the clocks order the two recoveries", withExceptions = AssertionFailedError.class)
+    void failsOnceAfterRecoveryWhoseClocksPrecedeLostRecovery() {
+        runSetup(this::loseRecoveryAndSetClocksBack);
+
+        recoverShard();
+
+        assertEquals(COMMIT_LOST, client.callFunction(READ));
+    }
+
+    @Test
+    void failsOnceAfterRepeatedRecoveryWhoseClocksFollowLostRecovery() {
+        loseRecoveryAndSetClocksBack();
+        recoverShard();
+
+        setClockOffsetsMs(CLOCK_OFFSET_MS);
+        recoverShard();
+
+        assertEquals(COMMIT_LOST, client.callFunction(READ));
+        assertEquals(1L, client.callFunction(READ));
+    }
+
+    /** The epoch of the second recovery must exceed that of the lost one, of which no node has a record. */
+    @Test
+    void reusesNoRecoveryEpochAfterForgedPosition() {
+        assertEquals(1L, client.callFunction(INCREMENT));
+        SeenPositions forgedPositions = new LatestPositions();
+        forgedPositions.recordPosition(SHARD_ID, new HistoryPosition(1L << 52, 1, 1));
+        assertEquals(COMMIT_MISSING, client.submitCall(READ, forgedPositions).get());
+        recoverShard();
+        List<DiskImage> copies = copyDisks();
+        long lostEpoch = recoverShard();
+        restoreDisks(copies);
+
+        long epoch = recoverShard();
+
+        assertTrue(epoch > lostEpoch, "epoch=" + epoch + " lostEpoch=" + lostEpoch);
     }
 
     @Test
@@ -194,6 +238,28 @@ final class ClientPositionTest {
         List<DiskImage> laterCopies = copyDisks();
         restoreDisks(copies);
         return laterCopies;
+    }
+
+    private void loseRecoveryAndSetClocksBack() {
+        assertEquals(1L, client.callFunction(INCREMENT));
+        List<DiskImage> copies = copyDisks();
+        setClockOffsetsMs(CLOCK_OFFSET_MS);
+        recoverShard();
+        assertEquals(1L, client.callFunction(READ));
+        setClockOffsetsMs(0);
+        restoreDisks(copies);
+        assertEquals(COMMIT_MISSING, client.callFunction(READ));
+    }
+
+    /** Returns the new recovery epoch. */
+    private long recoverShard() {
+        getLeader().deliverInput(ShardReplica::acceptDataLoss);
+        cluster.runFor(Scenario.TIMEOUT_MS);
+        return Terms.getRecoveryEpoch(getLeader().findStatus().replica().term());
+    }
+
+    private void setClockOffsetsMs(long offsetMs) {
+        cluster.getNodes().forEach(node -> node.setWallOffsetMs(offsetMs));
     }
 
     private List<DiskImage> copyDisks() {

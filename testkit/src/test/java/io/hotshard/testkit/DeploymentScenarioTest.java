@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -16,6 +17,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 final class DeploymentScenarioTest {
     private static final int NODE_COUNT = 7;
@@ -169,6 +172,57 @@ final class DeploymentScenarioTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a replaced jar waits for no stopped node", withExceptions = AssertionFailedError.class)
+    void runsNoReplacedJarThatConflictsWithLostDeploy() {
+        runSetup(this::loseReplacedJar);
+
+        restartWithJar(0, CONFLICTING_JAR);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertEquals(SimulatedJar.INITIAL, deploys.getRunningJar());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a node starts with its stored deployment", withExceptions = AssertionFailedError.class)
+    void runsNoLostJarOnNodeThatReturnsAfterConflictingDeploy() {
+        runSetup(this::loseReplacedJar);
+        restartWithJar(0, CONFLICTING_JAR);
+        cluster.runFor(TIMEOUT_MS);
+
+        getNode(intactNodeId).startProcess();
+
+        assertEquals(NO_VERSION, getVersion(intactNodeId));
+    }
+
+    /** The running nodes cannot distinguish this from runsNoReplacedJarThatConflictsWithLostDeploy. */
+    @Test
+    void runsReplacedJarAfterRestartOfAllNodesButOne() {
+        startCluster();
+        cluster.getNodes().forEach(node -> node.crashProcess(true));
+
+        IntStream.range(0, NODE_COUNT)
+                .filter(nodeId -> nodeId != intactNodeId)
+                .forEach(nodeId -> restartWithJar(nodeId, SECOND_JAR));
+        cluster.runFor(TIMEOUT_MS);
+
+        assertEquals(1, getVersion(0));
+    }
+
+    @Test
+    void runsStoredDeploymentAfterRestartWhileDirectoryIsDown() {
+        startCluster();
+        cluster.getLatestState()
+                .getShard(DirectoryShard.SHARD_ID)
+                .getDataNodeIds()
+                .forEach(nodeId -> getNode(nodeId).crashProcess(false));
+
+        restartWithJar(intactNodeId, SimulatedJar.INITIAL);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertEquals(0, getVersion(intactNodeId));
+    }
+
+    @Test
     void repairsLostDeployWithItsJarWhileItsOnlyNodeIsDown() throws IOException {
         loseDeploy();
         crashIntactNodeAfterAdoption();
@@ -270,10 +324,27 @@ final class DeploymentScenarioTest {
     /** Leaves SECOND_JAR only on the stopped node intactNodeId. */
     private void loseDeploy() throws IOException {
         startCluster();
-        List<DiskImage> copies =
-                cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+        List<DiskImage> copies = copyDisks();
         deploys.deployJar(getNode(0), SECOND_JAR, deploys::uploadPart);
         cluster.runFor(TIMEOUT_MS);
+        restoreOtherNodes(copies);
+    }
+
+    /** Does the same with SECOND_JAR as that node's configured jar. */
+    private void loseReplacedJar() {
+        startCluster();
+        List<DiskImage> copies = copyDisks();
+        restartWithJar(intactNodeId, SECOND_JAR);
+        cluster.runFor(TIMEOUT_MS);
+        deploys.getChecker().markRestoredNodes(nodeId -> nodeId != intactNodeId);
+        restoreOtherNodes(copies);
+    }
+
+    private List<DiskImage> copyDisks() {
+        return cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+    }
+
+    private void restoreOtherNodes(List<DiskImage> copies) {
         cluster.getNodes().forEach(node -> node.crashProcess(false));
         IntStream.range(0, NODE_COUNT)
                 .filter(nodeId -> nodeId != intactNodeId)

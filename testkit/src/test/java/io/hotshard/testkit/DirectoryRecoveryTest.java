@@ -12,6 +12,7 @@ import io.hotshard.cluster.deployment.ApplicationHistory;
 import io.hotshard.cluster.deployment.Deployment;
 import io.hotshard.cluster.deployment.Release;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.io.IOException;
 import java.util.List;
@@ -187,6 +188,39 @@ final class DirectoryRecoveryTest {
         test.cluster.runFor(60_000);
 
         assertEquals(initial.engines(), getDeployment().engines());
+    }
+
+    /** Both runs leave the same files, so the directory cannot restore the removal in only one of them. */
+    @ParameterizedTest(name = "isCancelled={0}")
+    @ValueSource(booleans = {false, true})
+    void resumesNoRemovalThatOnlyCacheHas(boolean isCancelled) {
+        addReservedNodes();
+        isolatePartition(0);
+        List<DiskImage> backup = test.copyDisks();
+        int leavingNodeId = ADDED_NODE_IDS.getFirst();
+        SimulatedNode cachingNode = test.cluster.getNodes().get(ADDED_NODE_IDS.getLast());
+        // Without its majority, the dedicated shard cannot leave the node.
+        ADDED_NODE_IDS
+                .subList(0, 2)
+                .forEach(nodeId -> test.cluster.getNodes().get(nodeId).crashProcess(false));
+        assertEquals("", test.runCommand(new Command.RemoveNode(leavingNodeId)));
+        assertEquals(
+                NodeRecord.State.LEAVING,
+                cachingNode.getState().getNode(leavingNodeId).state());
+        cachingNode.crashProcess(false);
+        if (isCancelled) {
+            assertEquals("", test.runCommand(new Command.CancelRemoval(leavingNodeId)));
+        }
+
+        restoreInitialNodes(backup);
+        assertEquals("", test.runCommand(new Command.PutSetting("example", new byte[1], 0)));
+        startAddedNodes();
+        test.recoverUntilSettled();
+
+        assertEquals(
+                NodeRecord.State.ACTIVE, test.getState().getNode(leavingNodeId).state());
+        assertEquals("", test.runCommand(new Command.RemoveNode(leavingNodeId)));
+        test.waitUntil(() -> test.getState().getNode(leavingNodeId).isRemoved());
     }
 
     @Test

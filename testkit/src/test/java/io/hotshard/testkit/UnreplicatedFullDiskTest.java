@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Preconditions.runSetup;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardOptions;
@@ -50,6 +51,35 @@ final class UnreplicatedFullDiskTest {
             value = "a single replica cannot discard its log before it has a checkpoint",
             withExceptions = AssertionFailedError.class)
     void resumesWritesIfRowsOfOldestSegmentExceedFreeSpace() {
+        fillDiskWithLog();
+        cluster.runFor(60_000);
+
+        DirectCall call = writeRows(1, KIB);
+        cluster.runFor(Scenario.TIMEOUT_MS);
+
+        requireState(call.isAnswered(), "the write has no reply");
+        assertTrue(call.hasResult(), () -> call.awaitError().message());
+    }
+
+    @Test
+    void keepsRowsAtPowerLossOnFullDisk() {
+        fillDiskWithLog();
+        long usedBytes = getHost().getFiles().getUsedBytes();
+        // The power fails as soon as the replica has deleted most of its log, if it does.
+        for (int elapsedMs = 0;
+                elapsedMs < 60_000 && getHost().getFiles().getUsedBytes() > usedBytes / 2;
+                elapsedMs++) {
+            cluster.runFor(1);
+        }
+
+        cluster.restartAfterPowerLoss();
+        getHost().getFiles().setCapacityBytes(GIB);
+        cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+
+        assertEquals(1002, writeRows(1, KIB).awaitCount());
+    }
+
+    private void fillDiskWithLog() {
         cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
         runSetup(() -> writeRows(60, 4 * KIB).awaitResult());
         for (int callIndex = 0; callIndex < 1000; callIndex++) {
@@ -58,13 +88,6 @@ final class UnreplicatedFullDiskTest {
         cluster.runFor(1000);
         getHost().getFiles().setCapacityBytes(getHost().getFiles().getUsedBytes() + USABLE_BYTES);
         cluster.restartAfterPowerLoss();
-        cluster.runFor(60_000);
-
-        DirectCall call = writeRows(1, KIB);
-        cluster.runFor(Scenario.TIMEOUT_MS);
-
-        requireState(call.isAnswered(), "the write has no reply");
-        assertTrue(call.hasResult(), () -> call.awaitError().message());
     }
 
     private DirectCall writeRows(int rowCount, int paddingLength) {
