@@ -14,5 +14,16 @@ The shard still waits until the space is freed. `recover` at first said "no shar
 selects the shard if the follower has discarded its checkpoint, and so is rejoining. It also does for any other replica that refuses data,
 if the shard has no leader and no verified majority. That case was tested only with mock reports.
 
+## An attempt to commit without that follower
+Elections still needed all voters, but a leader counted an unverified follower as [waived](../../design/destroyed-nodes.md#waived-voters) while it answered and had refused
+or discarded a checkpoint. `CheckpointSpaceTest.servesAfterFullRestartWhileOneFollowerHasNoSpaceForTheCheckpoint` then passed, as did 300 seeds of `list-append-errors`.
+
+Few seeds reach that state, so a second build waived an unverified follower that the term selects, whatever its disk. `RandomizedFaultTest` found no violation in 1,200 runs, but 12
+scripted tests failed. In `KeptSuffixTest.keepsNothingAfterPowerLossOfAllVoters`, an ordinary power loss reported possibly lost commits, because a voter lacked a timeline
+that needs all voters. The other 11 timed out, probably because that build also waives a follower that a recovery needs.
+
+**It was undone, although no loss was shown.** A waived voter is a suspect, so the [safety argument](../../design/replication.md#fault-model) would no longer cover one restored
+copy among three voters. The rule needs its own argument, and a way to tell that follower that it has missed no commit.
+
 ## Tests
 `ConsoleSnapshotTest.namesReplicaThatRefusesDataDuringOutage` and `RecoverSelectionTest`.
