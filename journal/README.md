@@ -188,6 +188,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A revoked token kept an operator's limits on its connection](bugs/access/revoked-token-on-public-route.md)
 - [Bodies of one-byte chunks without a token stalled a node](bugs/access/small-chunks.md)
 - [Valid clients that connected at once closed each other's connections](bugs/access/split-heads.md)
+- [A stream that was open during a restore delivered a table that its token forbids](bugs/access/stream-across-restore.md)
 - [TLS handshakes without a token had no limit](bugs/access/unlimited-handshakes.md)
 - [Scrapes that were never read failed other scrapes](bugs/access/unread-scrapes.md)
 
@@ -294,6 +295,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [Interval loans kept IDs needlessly, and starved calls that select a row by the time](bugs/clocks-and-ids/interval-loan-regressions.md)
 - [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
 - [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
+- [New transaction IDs sorted below those imported from a restored cluster](bugs/clocks-and-ids/new-ids-sort-below-imported-ids.md)
 - [A scheduled call ran before its time after a correction of the clocks](bugs/clocks-and-ids/parked-call-runs-before-its-time.md)
 - [The partition lock starved calls with reserved IDs](bugs/clocks-and-ids/partition-lock-starves-reserved-ids.md)
 - [Calls with a key from the time and a busy row held the partition lock too long](bugs/clocks-and-ids/planned-time-holds-partition-lock.md)
@@ -351,11 +353,13 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The upgrade from b3c411d could forget a version, and a retry executed twice](bugs/deploy/first-release-versions-missed.md)
 - [A node that had missed a deploy refused valid calls](bugs/deploy/front-end-misses-deploy.md)
 - [A node that had missed a deploy omitted appended result fields](bugs/deploy/front-end-omits-result-fields.md)
+- [Guards changed what the JDK does in release 0.4.0](bugs/deploy/guards-change-jdk-behavior.md)
 - [A node without the application counted as healthy](bugs/deploy/healthy-without-application.md)
 - [Arithmetic on a huge number ended all three replicas](bugs/deploy/huge-numbers-end-nodes.md)
 - [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)
 - [A jar's services were not found, and a method named generate could not return null](bugs/deploy/jar-class-loading.md)
 - [Deployed jars were never deleted](bugs/deploy/jars-never-deleted.md)
+- [A later call committed the writes of a failed call](bugs/deploy/later-call-commits-writes-of-failed-call.md)
 - [Leads about the limits and the warm-up](bugs/deploy/leads-about-limits.md)
 - [One instruction or JDK call could exhaust the heap](bugs/deploy/one-allocation-exhausts-heap.md)
 - [Code on other threads, and waits, escaped the limits](bugs/deploy/other-threads-escape-limits.md)
@@ -602,14 +606,14 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A trailing tab let a quote absorb rows of an import](bugs/operations/trailing-tab-disables-quote-check.md)
 - [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
 - [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
-- [With the former command, an upgrade and a removal wait for each other](bugs/operations/upgrade-and-removal-wait-for-each-other.md)
+- [A rolling upgrade and a removal waited for each other](bugs/operations/upgrade-and-removal-wait-for-each-other.md)
 - [A node that waited for the first start never noticed its peers](bugs/operations/waiting-node-ignores-later-peers.md)
 - [The warm-up stopped its own scratch shard, and waited until its limit](bugs/operations/warm-up-waits-for-stopped-scratch-shard.md)
 
 ### Recovery
 
 - [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
-- [An abandoned shard's last replica returns after a restore of copies](bugs/recovery/abandoned-shard-returns-after-restore.md)
+- [A shard that returned after its abandonment blocked `recover`](bugs/recovery/abandoned-shard-returns-after-restore.md)
 - [The abandonment of a spare shard lost a partition](bugs/recovery/abandonment-before-committed-activation.md)
 - [An abandonment lost a partition during a rolling upgrade](bugs/recovery/abandonment-during-upgrade.md)
 - [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
@@ -618,6 +622,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A replica of an abandoned shard kept deleted rows](bugs/recovery/kept-replica-retains-deleted-rows.md)
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
+- [A node with an outdated cache deleted a shard's last replica](bugs/recovery/outdated-cache-deletes-last-replica.md)
 - [`recover` lost intact commits if the other survivor was a deposed leader](bugs/recovery/recover-loses-commits-behind-divergent-log.md)
 - [`recover` lost intact commits behind a damaged checkpoint](bugs/recovery/recover-loses-log-behind-damaged-checkpoint.md)
 - [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)
@@ -679,6 +684,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
 - [The numbered-seats example released seats under another fan ID](bugs/requests/example-releases-seats-of-another-fan.md)
+- [An expired ID waited for the longest retention of any shard](bugs/requests/expired-id-waits-for-longest-retention.md)
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
 - [A reused request ID with a negated `long` got the first result](bugs/requests/fingerprint-of-negated-word.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
@@ -693,6 +699,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [One large scheduled call made every backup impossible to restore](bugs/requests/large-scheduled-call.md)
 - [A scheduled call's first retry could take 60 s](bugs/requests/late-first-retry.md)
 - [An HTTP retry of a Java call executed twice after a deploy](bugs/requests/lookup-conflict-executes-twice.md)
+- [A missing earlier jar hid the results that other versions could find](bugs/requests/missing-jar-hides-results.md)
 - [Release 0.4.0's Java client could not reach a result behind a salted record](bugs/requests/old-client-behind-salted-record.md)
 - [Behind a proxy that repeats requests, an applied call ended with NOT_APPLIED](bugs/requests/proxy-retry-not-applied.md)
 - [A retry executed twice after a deploy that ended a quarantine](bugs/requests/quarantined-constructor-skips-lookup.md)
@@ -702,6 +709,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The retry of an applied request was reported as not applied](bugs/requests/refusal-stored-in-old-home.md)
 - [A refused batch reported the cancellation of a committed write as not applied](bugs/requests/refused-batch-with-cancellation.md)
 - [Suspicions about homes and IDs that needed no fix](bugs/requests/refuted-suspicions.md)
+- [A request of a function that was removed before the upgrade could not be cancelled](bugs/requests/removed-function-cannot-be-cancelled.md)
 - [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
 - [After a rollback, the withdrawn selectors still ran](bugs/requests/retained-jar-runs-other-selectors.md)
 - [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)

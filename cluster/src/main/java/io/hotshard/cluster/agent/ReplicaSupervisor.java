@@ -6,9 +6,12 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeFiles.Marker;
 import io.hotshard.cluster.agent.NodeFiles.MarkerKind;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
+import io.hotshard.replication.StoredHistory;
+import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +22,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +48,9 @@ final class ReplicaSupervisor {
 
     /** The abandoned shards whose last use that this node knows of has ended in the directory's history. */
     private final Set<Integer> vacatedShardIds = new HashSet<>();
+
+    /** The abandonments that do not cover this node's replica, by {@link #deleteUnusedReplica}. */
+    private final Map<Integer, ReplicaSet> unprovenAbandonmentsByShardId = new HashMap<>();
 
     private ClusterState state = ClusterState.EMPTY;
     private final SortedMap<Integer, MarkerKind> assignedKindsByShardId = new TreeMap<>();
@@ -113,7 +120,7 @@ final class ReplicaSupervisor {
     }
 
     /**
-     * Nodes that were restored from copies can have lost a use of the shard. They have not lost this node's last one if
+     * Nodes that were restored from copies can have lost a use of the shard. They have not lost the one in this node's state if
      * their record of the spare shard descends from its record, because other shards had then committed its ranges.
      */
     private boolean hasEndedKnownUse(ClusterState newState, int shardId) {
@@ -172,18 +179,62 @@ final class ReplicaSupervisor {
         if (state.getVersion() <= marker.version() || isAssigned(marker)) {
             return;
         }
-        if (marker.kind() == MarkerKind.ARBITER || isProvenUnused(state.findShard(shardId))) {
-            // An arbiter has no data, and other shards have committed all ranges of an unused shard.
+        ShardRecord shard = state.findShard(shardId);
+        if (marker.kind() == MarkerKind.ARBITER) {
+            // An arbiter has no data.
             deleteReplica(marker);
+        } else if (shard != null && isRecordedAsUnused(shard)) {
+            deleteUnusedReplica(marker, shard.replicas());
         } else {
             deleteReplicaIfRemoved(marker);
         }
     }
 
-    private boolean isProvenUnused(@Nullable ShardRecord shard) {
-        return shard != null
+    private boolean isRecordedAsUnused(ShardRecord shard) {
+        return !shard.replicas().equals(unprovenAbandonmentsByShardId.get(shard.shardId()))
                 && (shard.replicas().isAbandonedAsUnused()
                         || (shard.getDataNodeIds().isEmpty() && vacatedShardIds.contains(shard.shardId())));
+    }
+
+    /**
+     * Other shards have committed all ranges of the uses that the directory knows. A replica does not wait for its node's
+     * cache, so it can have a later use, which neither any cache nor a restored directory shows. Each use starts with a
+     * new membership version, so the replica's own files decide.
+     */
+    private void deleteUnusedReplica(Marker marker, ReplicaSet abandonment) {
+        int shardId = marker.shardId();
+        AtomicBoolean isCovered = new AtomicBoolean();
+        // The files of a replica that is opening or writing can appear damaged.
+        closeReplica(
+                shardId,
+                () -> tasks.submitWork(
+                        "read the membership version of shardId=" + shardId,
+                        () -> isCovered.set(precedesAbandonment(shardId, abandonment)),
+                        succeeded -> {
+                            if (isCovered.get()
+                                    && abandonment.equals(
+                                            state.getShard(shardId).replicas())) {
+                                storeTombstone(marker, startDeletion(shardId));
+                                return;
+                            }
+                            if (succeeded && !isCovered.get()) {
+                                unprovenAbandonmentsByShardId.put(shardId, abandonment);
+                            }
+                            busyShardIds.remove(shardId);
+                        }));
+    }
+
+    /** Blocks. Damaged files show no version, so only an abandonment that all nodes have confirmed covers them. */
+    private boolean precedesAbandonment(int shardId, ReplicaSet abandonment) throws IOException {
+        try {
+            return StoredHistory.readFrom(host.getReplicaFiles(shardId)).getMembershipVersion() < abandonment.version();
+        } catch (UnreadableFileException e) {
+            // The next attempt can succeed.
+            throw e;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot read the membership version of shardId={}: {}", shardId, e.getMessage());
+            return abandonment.isAbandonedAsUnused();
+        }
     }
 
     private boolean isAssigned(Marker marker) {
@@ -235,15 +286,25 @@ final class ReplicaSupervisor {
     }
 
     private void deleteReplica(Marker marker) {
-        int shardId = marker.shardId();
-        Marker tombstone = new Marker(shardId, state.getVersion(), MarkerKind.TOMBSTONE);
+        Marker tombstone = startDeletion(marker.shardId());
+        closeReplica(marker.shardId(), () -> storeTombstone(marker, tombstone));
+    }
+
+    /** Returns the tombstone to store. */
+    private Marker startDeletion(int shardId) {
         LOGGER.info(
                 "Deleting the replica of shardId={}, which directory version={} omits", shardId, state.getVersion());
-        busyShardIds.add(shardId);
-        openShardIds.remove(shardId);
         removalCheckersByShardId.remove(shardId);
         vacatedShardIds.remove(shardId);
-        host.closeReplica(shardId, () -> host.executeTask(() -> storeTombstone(marker, tombstone)));
+        unprovenAbandonmentsByShardId.remove(shardId);
+        return new Marker(shardId, state.getVersion(), MarkerKind.TOMBSTONE);
+    }
+
+    /** The shard is busy until a step that onClosed starts has finished. */
+    private void closeReplica(int shardId, Runnable onClosed) {
+        busyShardIds.add(shardId);
+        openShardIds.remove(shardId);
+        host.closeReplica(shardId, () -> host.executeTask(onClosed));
     }
 
     /** The tombstone precedes the deletion, so that the node never opens a partly deleted replica. */
