@@ -406,6 +406,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [An earlier slice count replayed changes after a rollback of the Kafka plugin](bugs/feed/kafka-count-change-after-rollback-replays.md)
 - [With JsonConverter, a deletion was no tombstone](bugs/feed/kafka-deletion-is-no-tombstone.md)
 - [Returning to an earlier slice count replayed old changes into Kafka](bugs/feed/kafka-earlier-slice-count.md)
+- [A returning Connect worker restarted a snapshot](bugs/feed/kafka-late-offset-restarts-snapshot.md)
 - [A rollback of the Kafka plugin on one worker lost tombstones](bugs/feed/kafka-partial-rollback-loses-tombstones.md)
 - [A rollback and another upgrade of the Kafka plugin lost tombstones](bugs/feed/kafka-plugin-rollback-loses-tombstones.md)
 - [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)

@@ -27,13 +27,10 @@ public final class HotshardSourceTask extends SourceTask {
     /** Keeps the stored cursor of tables without changes from expiring. */
     private static final long IDLE_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long OFFSET_REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
-
     private ConnectorSettings settings;
     private RecordSizeLimit sizeLimit;
     private ChangeStream stream;
     private SliceOffsets offsets;
-    private long offsetRefreshTimeNs = System.nanoTime();
 
     /** That of the last returned page, or empty before the first. A null offset would delete the stored one. */
     private String cursor;
@@ -88,7 +85,6 @@ public final class HotshardSourceTask extends SourceTask {
         if (page.changes().isEmpty() && System.nanoTime() - cursorTimeNs < IDLE_CURSOR_INTERVAL_NS) {
             return List.of();
         }
-        refreshOffsetsIfDue();
         List<SourceRecord> records = new ArrayList<>();
         page.changes().forEach(change -> records.add(createChangeRecord(change)));
         if (cursor.isEmpty()) {
@@ -124,15 +120,6 @@ public final class HotshardSourceTask extends SourceTask {
     public void stop() {
         if (stream != null) {
             stream.close();
-        }
-    }
-
-    /** Without transactions, Kafka does not fence the previous count's tasks, so a paused worker can store an offset late. */
-    private void refreshOffsetsIfDue() {
-        if (context.transactionContext() == null
-                && System.nanoTime() - offsetRefreshTimeNs >= OFFSET_REFRESH_INTERVAL_NS) {
-            offsets.refreshOtherOffsets();
-            offsetRefreshTimeNs = System.nanoTime();
         }
     }
 
