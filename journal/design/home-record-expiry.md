@@ -41,7 +41,7 @@ A shard that was down, or whose floor lagged, did not agree under a longer `resu
 | Accept the shortest retention that the shard has ever had | It would weaken the new retention for ever |
 | Each shard logs its shorter retentions, with the last timestamp that each admitted (`RetentionHistory`) | Chosen. An ID was promised only the retention of its time. A move passes the history on, and a backup already merges all floors. |
 
-A shard that has never run under the shorter value, as when nodes have different settings, [fetches the others' histories](../bugs/requests/expired-id-waits-for-longest-retention.md) from cluster version 3.
+A shard that has never run under the shorter value, as when nodes have different settings, still answers `UNAVAILABLE` until its own retention has passed. [A fix failed](../bugs/requests/expired-id-waits-for-longest-retention.md).
 
 ## Costs
 

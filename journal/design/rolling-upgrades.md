@@ -54,7 +54,6 @@ Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, whi
 | Behind version 3 | Why 0.4.0 cannot take part |
 |---|---|
 | `RebuildRequest`, `RebuildPermit`, `Recipient.OUTDATED_REPLICA` and the history row `SHARED_TERM` | New messages |
-| `RetentionRequest` and `RetentionReport` | New messages |
 | `LogSuffix`, and an open follower's `RebuildRequest` | New messages |
 | Log entries above 30 MiB | Its followers refuse them |
 | Loan updates in the feed's pages, and cursor format 2 | A rollback could not continue the cursor |

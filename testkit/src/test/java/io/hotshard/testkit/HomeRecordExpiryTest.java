@@ -15,16 +15,10 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
-import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
-import io.hotshard.client.FutureCallback;
-import io.hotshard.client.core.EncodedCall;
-import io.hotshard.client.core.FunctionCall;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
-import io.hotshard.protocol.CallFlags;
-import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.protocol.HomeRedirect;
 import io.hotshard.protocol.ShardRange;
@@ -32,8 +26,6 @@ import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.TallyApplication.RawEntry;
 import io.hotshard.testkit.TallyApplication.Tally;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -41,6 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A request's home record is on shard THIRD, whose expiry floor is above that of its home. Its row is on shard OWNER. */
 @ParameterizedClass(name = "clusterVersion={0}")
@@ -51,8 +45,6 @@ final class HomeRecordExpiryTest {
     private static final int FLOOR_DIFFERENCE_MS = 8000;
     private static final int GIB = 1 << 30;
 
-    private final int clusterVersion;
-
     @AutoClose
     private final SimulatedCluster cluster;
 
@@ -62,7 +54,6 @@ final class HomeRecordExpiryTest {
 
     /** An entry's amount selects its home. */
     HomeRecordExpiryTest(int clusterVersion) {
-        this.clusterVersion = clusterVersion;
         cluster = new SimulatedCluster(
                 1,
                 new Catalog(TallyApplication.withHome(other -> Math.max(other.amount(), 0))),
@@ -187,58 +178,37 @@ final class HomeRecordExpiryTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "HOME cannot tell a shorter retention from wrong clocks",
+            withExceptions = AssertionFailedError.class)
     void confirmsExpiryOnShardThatHadALongerRetention() {
         raiseRetention(HOME);
         cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
         RequestId requestId = createRequestId(0);
         cluster.runFor(RETENTION_MS + 1000);
 
-        if (clusterVersion < ClusterVersions.V3) {
-            // Release 0.4.0 cannot decode a RetentionRequest.
-            assertOutcomeIsUnknownAndRetryable(requestId);
-            return;
-        }
         assertError(
                 ErrorCode.REQUEST_EXPIRED,
                 requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get());
     }
 
-    /** HOME learns of the short retention of the others, which had ended before the ID was created. */
+    /** THIRD learns of the raised retention late, as after a pause, and has expired the timestamp of both IDs. */
     @Test
-    void expiresNoIdUnderARetentionThatEndedBeforeIt() {
-        raiseRetention(HOME);
-        raiseRetention(OWNER);
+    void expiresNoResultUnderTheOutdatedRetentionOfAnotherShard() {
+        List.of(HOME, OWNER).forEach(this::raiseRetention);
         cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
         RequestId expiredId = createRequestId(0);
+        RequestId retainedId = createRequestId(0, HOME);
+        Result<Tally> expectedResult =
+                requests.submitCall(ADD_RAW_ENTRY, entry, retainedId).get().requireResult();
         cluster.runFor(RETENTION_MS + 1000);
         raiseRetention(THIRD);
-        if (clusterVersion >= ClusterVersions.V3) {
-            assertError(
-                    ErrorCode.REQUEST_EXPIRED,
-                    requests.submitCall(ADD_RAW_ENTRY, entry, expiredId).get());
-        }
-        cluster.runFor(ShardMetadata.MAX_ID_LEAD_MS + 1000);
-        RequestId requestId = createRequestId(0);
-        cluster.runFor(RETENTION_MS + 1000);
 
-        ShardRange range = getHost(HOME).findStatus().ranges().owned().getFirst();
-        assertTrue(
-                requestConfirmation(range.firstHash(), requestId).getErrorCode().isRetryable());
-        assertNull(requests.submitCall(ADD_RAW_ENTRY, entry, requestId).get().error());
-    }
+        assertNotNull(requests.submitCall(ADD_RAW_ENTRY, entry, expiredId).get().error());
 
-    /** Sends what any client with a token for writes can send. */
-    private HotshardException requestConfirmation(long firstHash, RequestId requestId) {
-        EncodedCall call = new EncodedCall(
-                CallFrame.CONFIRM_EXPIRY_FUNCTION_ID, Priority.NORMAL, false, firstHash, new byte[0], CallFlags.NONE);
-        CompletableFuture<Result<Tally>> reply = new CompletableFuture<>();
-        new SimulatedClient(cluster, cluster.getClientEndpoints().getFirst(), new SplittableRandom(1))
-                .submitCall(
-                        new FunctionCall<>(
-                                call, ADD_RAW_ENTRY.getResultCodec(), requestId, new FutureCallback<>(reply)),
-                        5000 * EventQueue.MS);
-        cluster.getEvents().runUntil(reply::isDone, Scenario.TIMEOUT_MS, () -> "the confirmation has no reply");
-        return (HotshardException) reply.exceptionNow();
+        assertEquals(
+                expectedResult,
+                requests.submitCall(ADD_RAW_ENTRY, entry, retainedId).get().result());
     }
 
     /** Returns an ID that is below the floors of all shards but HOME, which is closed. The others have a raised retention. */
@@ -308,12 +278,16 @@ final class HomeRecordExpiryTest {
     }
 
     private RequestId createRequestId(long offsetMs) {
+        return createRequestId(offsetMs, THIRD);
+    }
+
+    private RequestId createRequestId(long offsetMs, int recordShardId) {
         return LongStream.iterate(0, key -> key + 1)
                 .mapToObj(key -> RequestId.derive(cluster.getEvents().getWallTimeMs() + offsetMs, "key" + key))
                 .filter(id -> cluster.getDirectory()
                                 .findShardId(HomeRedirect.hashRecordPartition(
                                         ADD_RAW_ENTRY.getId(), id.highBits(), id.lowBits()))
-                        == THIRD)
+                        == recordShardId)
                 .findFirst()
                 .orElseThrow();
     }

@@ -90,8 +90,6 @@ final class DecoderFuzzTest {
                 new MoveMessage.Progress(1, 2),
                 new MoveMessage.Activate(
                         1, bounds, 4, 5, 6, new RetentionHistory(8, List.of(new RetentionHistory.Period(7, 9)))),
-                new MoveMessage.RetentionRequest(),
-                new MoveMessage.RetentionReport(new RetentionHistory(8, List.of(new RetentionHistory.Period(7, 9)))),
                 new MoveMessage.Activated(1),
                 new MoveMessage.Query(1),
                 new MoveMessage.Abort(1));

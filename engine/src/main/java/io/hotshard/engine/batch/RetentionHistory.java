@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The values that resultRetentionMs has had on a shard, or on those that have reported theirs. Another shard can have
+ * The values that resultRetentionMs has had on a shard, or on the earlier owners of its ranges. Another shard can have
  * expired an ID under any of them. See journal/design/home-record-expiry.md.
  *
  * @param retentionMs the latest value, or 0 if none is known

@@ -44,7 +44,6 @@ public final class ShardMetadata {
     private long loggedFloorMs;
     private boolean loggingRequired;
     private boolean followsRecovery;
-    private long refusedConfirmationCount;
     private long monotonicMs;
     private long termStartId;
 
@@ -79,7 +78,7 @@ public final class ShardMetadata {
         return expiry.getRetentions();
     }
 
-    /** Adds the retentions of another shard, such as that from which a range arrives. */
+    /** Adds the retentions of the shard from which a range arrives. */
     public void inheritRetentions(RetentionHistory retentions) {
         expiry.inheritRetentions(retentions);
     }
@@ -264,18 +263,12 @@ public final class ShardMetadata {
         if (!expiry.tryConfirmExpiry(timestampMs)) {
             ShardRange expiredRange = inheritedBounds.observeExpiredRange(firstHash, timestampMs);
             if (expiredRange == null) {
-                refusedConfirmationCount++;
                 return OptionalLong.empty();
             }
             confirmedHash = Math.min(lastHash, expiredRange.lastHash());
         }
         loggingRequired |= expiry.hasChanges() || inheritedBounds.hasChanges();
         return OptionalLong.of(confirmedHash);
-    }
-
-    /** Returns how often {@link #confirmExpiry} has returned nothing in this term. */
-    public long getRefusedConfirmationCount() {
-        return refusedConfirmationCount;
     }
 
     /**

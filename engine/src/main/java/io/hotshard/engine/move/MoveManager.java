@@ -33,11 +33,10 @@ public final class MoveManager {
     private final ImageSender imageSender;
     private final ImageReceiver imageReceiver;
     private final ShardRestore restore;
-    private final RetentionExchange retentions;
     private final ShardLinks links;
     private long nextStepNs;
 
-    public MoveManager(MoveContext context, IntSupplier clusterVersion) {
+    public MoveManager(MoveContext context, IntSupplier unusedClusterVersion) {
         ownership = context.ownership();
         links = context.links();
         images = new RangeImages(context);
@@ -50,7 +49,6 @@ public final class MoveManager {
         imageReceiver = new ImageReceiver(context, cleaner, images, this::sendBroadcast);
         recovery = new RangeRecovery(context, exchange, destination, cleaner, imageReceiver);
         restore = new ShardRestore(context, source, destination, cleaner);
-        retentions = new RetentionExchange(context, clusterVersion);
     }
 
     public ShardRestore getRestore() {
@@ -110,8 +108,6 @@ public final class MoveManager {
             case MoveMessage.ClaimReport report -> handleClaimReport(senderShardId, report);
             case MoveMessage.ImageRequest request -> imageSender.handleRequest(senderShardId, request, nowNs);
             case MoveMessage.ImageChunk chunk -> imageReceiver.handleChunk(senderShardId, chunk);
-            case MoveMessage.RetentionRequest _ -> retentions.handleRequest(senderShardId);
-            case MoveMessage.RetentionReport report -> retentions.handleReport(report);
         }
     }
 
@@ -142,9 +138,7 @@ public final class MoveManager {
                         && cleaner.isIdle()
                         && imageSender.isIdle()
                         && !ownership.isRecovering()
-                ? Math.min(
-                        Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs()),
-                        Math.min(images.getNextAgeCheckNs(), retentions.getNextSendNs()))
+                ? Math.min(Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs()), images.getNextAgeCheckNs())
                 : nextStepNs;
     }
 
@@ -163,7 +157,6 @@ public final class MoveManager {
             handleMessage(parked.link(), parked.message(), nowNs);
         }
         exchange.sendRequests(nowNs);
-        retentions.sendDueRequests(nowNs);
         imageSender.continueTransfers(nowNs);
         while (!localMessages.isEmpty()) {
             handleBroadcast(links.getLocalShardId(), localMessages.removeFirst(), nowNs);

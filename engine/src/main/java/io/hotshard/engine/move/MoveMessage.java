@@ -98,12 +98,6 @@ public sealed interface MoveMessage extends LinkMessage {
             SchemaLineage lineage)
             implements Broadcast {}
 
-    /** Any shard to another, from cluster version 3: under which retentions can you have expired request IDs? */
-    record RetentionRequest() implements Broadcast {}
-
-    /** Answers a RetentionRequest. */
-    record RetentionReport(RetentionHistory retentions) implements Broadcast {}
-
     /** A message's type is FIRST_MOVE_TYPE plus its index. */
     List<Class<? extends Record>> TYPES = List.of(
             Begin.class,
@@ -116,9 +110,7 @@ public sealed interface MoveMessage extends LinkMessage {
             ClaimReport.class,
             Refusal.class,
             ImageRequest.class,
-            ImageChunk.class,
-            RetentionRequest.class,
-            RetentionReport.class);
+            ImageChunk.class);
 
     @Override
     default void encode(ByteWriter writer) {
