@@ -11,12 +11,17 @@
 function is then like one that was removed after the upgrade. No format changes.
 
 **Cost.** If the history has a removed write, the conversion loads each retained jar once. A deploy that declares the function again must
-keep the home of the newest jar that had it.
+keep the recorded home.
 
-**Still open.** The home stays unknown if no retained jar with the function loads, if release 0.4.0 has converted the cluster, or if it is a
+**A regression.** The first fix took the home from the jar with the newest stored schema. Jars that differ only in a home have the same one, and the
+oldest of them won. A model's independent test found that `deploy` then refused the newest jar (`found/retentions/upgrade-records-home-of-oldest-jar`).
+Only the nodes' clocks date some jars, so the conversion now records a home only if all retained jars load and agree on it.
+
+**Still open.** The home stays unknown if no retained jar has the function, if they disagree or one does not load, if release 0.4.0 has converted the cluster, or if it is a
 restore of an earlier release's backup. Storing the cancellation without a home would be wrong: a deploy can then declare any home, and a
 delayed attempt would execute there after `REQUEST_CANCELLED`. Recording the home at a later deploy was not tried.
 `LegacyLookupScenarioTest.cancelsRequestOfFunctionThatWasRemovedBeforeTheUpgrade` is expected to fail.
 
-**Test.** `DeploymentConverterTest.recordsHomeOfOnlyTheRemovedFunction`. On real processes, with a declared and a computed home, the
+**Test.** `DeploymentConverterTest.recordsHomeOfOnlyTheRemovedFunction`, `recordsNoHomeOnWhichTheRetainedJarsDisagree` and
+`recordsNoHomeIfARetainedJarIsMissing`. On real processes, with a declared and a computed home, the
 cancellations succeeded, and after a deploy of the earlier jar the late attempts got `REQUEST_CANCELLED` and the retries their results.

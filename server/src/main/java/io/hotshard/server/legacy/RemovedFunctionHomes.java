@@ -7,7 +7,6 @@ import io.hotshard.protocol.legacy.LegacyVersion;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +25,8 @@ final class RemovedFunctionHomes {
     private RemovedFunctionHomes() {}
 
     /**
-     * Returns history, which has no homes, followed by schemas with the homes of only the writes that running lacks. Each is
-     * from the newest of versions that declares it.
+     * Returns history, which has no homes, followed by schemas with the homes of only the writes that running lacks. A write
+     * gets a home only if all of versions that declare it agree, because their order is unknown.
      */
     static List<Schema> appendHomes(
             List<Schema> history, Schema running, List<LegacyVersion> versions, Blob.PartReader parts) {
@@ -38,13 +37,13 @@ final class RemovedFunctionHomes {
         if (removedNames.isEmpty()) {
             return history;
         }
-        List<Schema> retainedSchemas = versions.stream()
-                .flatMap(version -> loadSchema(version, parts))
-                .filter(schema -> history.contains(schema.removeHomes()))
-                .sorted(Comparator.comparingInt(schema -> -history.indexOf(schema.removeHomes())))
-                .toList();
+        List<Schema> retainedSchemas = loadSchemas(versions, parts);
+        removedNames.removeIf(name -> countDistinctHomes(retainedSchemas, name) != 1);
         List<Schema> schemas = new ArrayList<>(history);
         for (Schema schema : retainedSchemas) {
+            if (!history.contains(schema.removeHomes())) {
+                continue;
+            }
             Set<String> names =
                     listWriteNames(schema).filter(removedNames::contains).collect(Collectors.toSet());
             if (removedNames.removeAll(names)) {
@@ -60,14 +59,27 @@ final class RemovedFunctionHomes {
                 .map(FunctionSchema::name);
     }
 
-    /** Returns no element if the jar is missing or does not load, which must not stop the upgrade. */
-    private static Stream<Schema> loadSchema(LegacyVersion version, Blob.PartReader parts) {
-        List<String> digests = version.jarPartDigests();
-        try {
-            return Stream.of(DeploymentConverter.loadSchema(digests.isEmpty() ? null : new Blob(digests), parts));
-        } catch (IOException | ConfigurationException e) {
-            LOGGER.warn("Cannot read the home rules of the jar with partDigests={}: {}", digests, e.toString());
-            return Stream.empty();
+    private static long countDistinctHomes(List<Schema> schemas, String functionName) {
+        return schemas.stream()
+                .flatMap(schema -> schema.functions().stream())
+                .filter(function -> function.name().equals(functionName))
+                .map(FunctionSchema::home)
+                .distinct()
+                .count();
+    }
+
+    /** Returns an empty list if any jar is missing or does not load, since that one can declare other homes. */
+    private static List<Schema> loadSchemas(List<LegacyVersion> versions, Blob.PartReader parts) {
+        List<Schema> schemas = new ArrayList<>();
+        for (LegacyVersion version : versions) {
+            List<String> digests = version.jarPartDigests();
+            try {
+                schemas.add(DeploymentConverter.loadSchema(digests.isEmpty() ? null : new Blob(digests), parts));
+            } catch (IOException | ConfigurationException e) {
+                LOGGER.warn("Cannot read the home rules of the jar with partDigests={}: {}", digests, e.toString());
+                return List.of();
+            }
         }
+        return schemas;
     }
 }

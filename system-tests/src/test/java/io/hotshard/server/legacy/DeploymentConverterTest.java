@@ -35,6 +35,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three nodes of an earlier release report what they have run. */
 final class DeploymentConverterTest {
+    private static final CounterJar COMPUTED_HOME_JAR = CounterJar.BASE.insertCode(
+            "functions",
+            ", TransactionFunction.define(\"added\", Selection.class, Empty.class)"
+                    + ".homeIn(KIND, selection -> selection.id() + 1).writes((context, selection) -> Result.ok())");
     private static final long NOW_MS = 1_000_000;
     private static final long RETENTION_MS = 1000;
 
@@ -96,6 +100,27 @@ final class DeploymentConverterTest {
                 .describeApplication(this::writePart)
                 .schema();
         assertEquals("", history.describeProblems(running, removed, false));
+    }
+
+    /** The two jars have the same stored schema, so the history does not tell which of them ran last. */
+    @Test
+    void recordsNoHomeOnWhichTheRetainedJarsDisagree() throws Exception {
+        Version first = storeVersion(CounterJar.BASE);
+        Version declared = storeVersion(CounterJar.BASE.addFunction("added", ""));
+        reportHistory(List.of(declared, storeVersion(COMPUTED_HOME_JAR), first), first, first, first);
+
+        assertAcceptsComputedHome(convertSetting().engines());
+    }
+
+    @Test
+    void recordsNoHomeIfARetainedJarIsMissing() throws Exception {
+        Version first = storeVersion(CounterJar.BASE);
+        Version declared = storeVersion(CounterJar.BASE.addFunction("added", ""));
+        Version computed = storeVersion(COMPUTED_HOME_JAR);
+        computed.jar().partDigests().forEach(partsByDigest::remove);
+        reportHistory(List.of(declared, computed, first), first, first, first);
+
+        assertAcceptsComputedHome(convertSetting().engines());
     }
 
     @Test
@@ -244,6 +269,12 @@ final class DeploymentConverterTest {
     }
 
     /** configuredVersions is indexed by node ID. */
+    private void assertAcceptsComputedHome(Release release) throws IOException {
+        ApplicationHistory history = release.readHistory(this::readPart);
+        Schema candidate = COMPUTED_HOME_JAR.loadCatalog(directory).getSchema();
+        assertEquals("", history.describeProblems(history.schemas().get(release.schemaIndex()), candidate, false));
+    }
+
     private void reportHistory(List<Version> versions, Version... configuredVersions) {
         List<VersionHistory.Entry> history = versions.stream()
                 .map(version -> new VersionHistory.Entry(version, NOW_MS, NOW_MS + RETENTION_MS))
