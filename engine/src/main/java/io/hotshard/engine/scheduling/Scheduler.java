@@ -142,12 +142,6 @@ public final class Scheduler implements ScheduledCallEncoder {
         return Long.reverse(2L * shardId + 1);
     }
 
-    @Override
-    public boolean hasIssuedId(ScheduledCall key) {
-        long id = key.callId() ^ getCallIdPrefix();
-        return id > 0 && id <= metadata.getLastScheduledCallId();
-    }
-
     private boolean isOwnCall(ScheduledCall key) {
         long id = key.callId() ^ getCallIdPrefix();
         return id > inheritedLastId && id <= metadata.getLastScheduledCallId();

@@ -7,8 +7,6 @@ import io.hotshard.engine.batch.ScheduledCallHeader;
 
 /** What a transaction needs of the scheduler. */
 public interface ScheduledCallEncoder {
-    boolean hasIssuedId(ScheduledCall key);
-
     /** Appends the value of a call's row to output, and returns its key. id must be from the shard's counter. */
     <A extends Record> ScheduledCall encodeCall(
             long timeMs,

@@ -427,15 +427,6 @@ public final class Transaction {
 
     void cancel(ScheduledCall scheduled) {
         TransactionCall caller = requireWritingCall();
-        var signature = caller.catalog.findSignature(caller.function.getId());
-        if (signature != null && signature.hasComputedHome()) {
-            ByteReader value = readValue(accessScheduledCall(scheduled));
-            if (value == null
-                    ? scheduled.timeMs() > metadata.getTimeMs() && !scheduler.hasIssuedId(scheduled)
-                    : !ScheduledCallHomes.isInHomeOf(caller, ScheduledCallHeader.decodeHeader(value))) {
-                throw new IllegalArgumentException(scheduled + " can be pending in another home partition");
-            }
-        }
         deleteScheduledCall(scheduled, header -> ScheduledCallHomes.isInHomeOf(caller, header));
     }
 
