@@ -677,6 +677,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A request with a `byte[]` home could not be cancelled during a pause](bugs/requests/array-request-cannot-be-cancelled.md)
 - [A request with a changed `byte[]` home executed twice after a deploy](bugs/requests/array-request-executes-twice.md)
 - [A request whose `byte[]` home had no record was reported as cancelled](bugs/requests/array-result-without-home-record.md)
+- [A cancelled scheduled call runs after a deploy that changes its home](bugs/requests/cancel-in-new-home-misses-scheduled-call.md)
 - [A second execution got the argument list that the first had changed](bugs/requests/changed-argument-list.md)
 - [An executed request was reported as cancelled](bugs/requests/changed-array-home.md)
 - [Clients changed values silently](bugs/requests/changed-values.md)
@@ -684,7 +685,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
 - [In a large crowd, calls to quiet partitions were refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
 - [The numbered-seats example released seats under another fan ID](bugs/requests/example-releases-seats-of-another-fan.md)
-- [An expired ID waited for the longest retention of any shard](bugs/requests/expired-id-waits-for-longest-retention.md)
+- [An expired ID waits for the longest retention of any shard](bugs/requests/expired-id-waits-for-longest-retention.md)
 - [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
 - [A reused request ID with a negated `long` got the first result](bugs/requests/fingerprint-of-negated-word.md)
 - [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)

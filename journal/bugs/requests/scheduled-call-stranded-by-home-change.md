@@ -33,5 +33,5 @@ rule that reads this state is right in both.
 A fix must therefore make `cancel` store a record for each call that it does not find. It cannot tell such a call from one that has
 run, or name the shard that has it, so nothing could delete that record. The cancellations that release 0.4.0 has committed have none.
 
-A call that needs only lendable rows runs in its earlier home, and a `cancel` in the new home does not stop it either.
+A call that needs only lendable rows runs in its earlier home, and a `cancel` in the new home [does not stop it](cancel-in-new-home-misses-scheduled-call.md) either.
 A pending call runs once a deploy restores its home.
