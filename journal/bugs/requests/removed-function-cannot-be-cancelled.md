@@ -16,6 +16,7 @@ keep the recorded home.
 **A regression.** The first fix took the home from the jar with the newest stored schema. Jars that differ only in a home have the same one, and the
 oldest of them won. A model's independent test found that `deploy` then refused the newest jar (`found/retentions/upgrade-records-home-of-oldest-jar`).
 Only the nodes' clocks date some jars, so the conversion now records a home only if all retained jars load and agree on it.
+That test also found that a function that was made internal got no home. It now counts as removed (`recordsHomeOfFunctionThatWasMadeInternal`).
 
 **Still open.** The home stays unknown if no retained jar has the function, if they disagree or one does not load, if release 0.4.0 has converted the cluster, or if it is a
 restore of an earlier release's backup. Storing the cancellation without a home would be wrong: a deploy can then declare any home, and a

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recovers the home rules of the writes that a deploy of an earlier release has removed. A cancellation needs a rule in the
- * history, which binds every later version that declares the function again.
+ * Recovers the home rules of the writes that a deploy of an earlier release has removed or made internal. A cancellation needs
+ * a rule in the history, which binds every later version that declares the function again.
  */
 final class RemovedFunctionHomes {
     private static final Logger LOGGER = LoggerFactory.getLogger(RemovedFunctionHomes.class);
@@ -33,7 +33,9 @@ final class RemovedFunctionHomes {
         Set<String> removedNames = history.stream()
                 .flatMap(RemovedFunctionHomes::listWriteNames)
                 .collect(Collectors.toCollection(HashSet::new));
-        running.functions().forEach(function -> removedNames.remove(function.name()));
+        running.functions().stream()
+                .filter(function -> !function.internal())
+                .forEach(function -> removedNames.remove(function.name()));
         if (removedNames.isEmpty()) {
             return history;
         }
@@ -62,7 +64,7 @@ final class RemovedFunctionHomes {
     private static long countDistinctHomes(List<Schema> schemas, String functionName) {
         return schemas.stream()
                 .flatMap(schema -> schema.functions().stream())
-                .filter(function -> function.name().equals(functionName))
+                .filter(function -> function.name().equals(functionName) && !function.internal())
                 .map(FunctionSchema::home)
                 .distinct()
                 .count();

@@ -102,6 +102,18 @@ final class DeploymentConverterTest {
         assertEquals("", history.describeProblems(running, removed, false));
     }
 
+    @Test
+    void recordsHomeOfFunctionThatWasMadeInternal() throws Exception {
+        Version internal = storeVersion(COMPUTED_HOME_JAR.replaceCode("id() + 1)", "id() + 1).makeInternal()"));
+        reportHistory(List.of(storeVersion(COMPUTED_HOME_JAR), internal), internal, internal, internal);
+
+        ApplicationHistory history = convertSetting().engines().readHistory(this::readPart);
+
+        assertTrue(history.schemas().stream()
+                .flatMap(schema -> schema.functions().stream())
+                .anyMatch(function -> function.name().equals("added") && function.home() != null));
+    }
+
     /** The two jars have the same stored schema, so the history does not tell which of them ran last. */
     @Test
     void recordsNoHomeOnWhichTheRetainedJarsDisagree() throws Exception {
