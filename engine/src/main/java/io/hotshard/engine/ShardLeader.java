@@ -523,9 +523,13 @@ final class ShardLeader {
 
     private boolean hasNewCalls(long nowNs) {
         return executor.countDecodedCalls() > 0
-                || !queue.isEmpty()
+                || canServeQueue()
                 || executor.canStartExport()
                 || executor.getDueCallStartNs() <= nowNs;
+    }
+
+    private boolean canServeQueue() {
+        return !queue.isEmpty() && !loans.isAtCallLimit();
     }
 
     /**
@@ -606,7 +610,7 @@ final class ShardLeader {
 
     private void decodeGroup(long nowNs) {
         groupArgumentBytes = 0;
-        for (int count = 0; count < GROUP_SIZE && !queue.isEmpty() && canExtendGroup(); ) {
+        for (int count = 0; count < GROUP_SIZE && canServeQueue() && canExtendGroup(); ) {
             count += queue.serveQuantum(CALLS_PER_QUANTUM, nowNs, callHandler);
         }
         executor.prefetchDecodedCalls();

@@ -28,8 +28,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The memory that loans of large rows take, and that calls finish although it is bounded. */
 final class LinkMemoryTest {
@@ -340,9 +338,6 @@ final class LinkMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an owner does not reserve the growth that it grants",
-            withExceptions = AssertionFailedError.class)
     void refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers() {
         int rowMemoryBytes = 16 * MIB;
         try (Scenario scenario = Scenario.startWithRowMemory(rowMemoryBytes)) {

@@ -49,6 +49,7 @@ public final class LoanManager {
     private final EpochRequester epochRequester;
     private final Borrower borrower;
     private final IntervalPlanner intervalPlanner;
+    private final SaturationDetector saturation = new SaturationDetector();
     private final KeyInterval claimedKey = new KeyInterval();
 
     /** By the index of each key that a call requests. */
@@ -206,6 +207,11 @@ public final class LoanManager {
         return borrower.getWaiters();
     }
 
+    /** Returns whether clients' calls must stay in their queue. See {@link SaturationDetector}. */
+    public boolean isAtCallLimit() {
+        return saturation.isAtCallLimit();
+    }
+
     /** Returns the shard against whose limit a parked call counts. */
     public int getAwaitedShardId(RowWaiter call) {
         return call.group != null
@@ -224,7 +230,7 @@ public final class LoanManager {
         if (!tryRequestOptimistically(call, keys, true)) {
             return false;
         }
-        call.timestamp = timestamps.issueTimestamp(nowNs);
+        startWait(call);
         return true;
     }
 
@@ -304,8 +310,8 @@ public final class LoanManager {
         Reservation reservation = Objects.requireNonNull(call.reservation);
         countKeyChanges(call, reservation.listUnusedRows(accessedKeys), accessedKeys);
         reservation.releaseAll();
-        timestamps.recordWait(Objects.requireNonNull(call.timestamp), nowNs);
-        call.timestamp = timestamps.issueTimestamp(nowNs);
+        endWait(call);
+        startWait(call);
         call.reservation = new Reservation(call, getWaiters(), false);
     }
 
@@ -315,7 +321,7 @@ public final class LoanManager {
 
         RowKeys keys = intervalPlanner.mergeIntervals(accessedKeys);
         if (!call.isParked()) {
-            call.timestamp = timestamps.issueTimestamp(nowNs);
+            startWait(call);
             if (gate == null && tryRequestOptimistically(call, keys, false)) {
                 return;
             }
@@ -330,6 +336,18 @@ public final class LoanManager {
         if (claimRows(reservation, keys, false)) {
             throw new IllegalStateException("no row is missing among keyCount=" + keys.getKeyCount());
         }
+    }
+
+    private void startWait(RowWaiter call) {
+        CallTimestamps.Timestamp timestamp = timestamps.issueTimestamp(nowNs);
+        call.timestamp = timestamp;
+        saturation.recordParkedCall(timestamp.issuedNs());
+    }
+
+    private void endWait(RowWaiter call) {
+        CallTimestamps.Timestamp timestamp = Objects.requireNonNull(call.timestamp);
+        timestamps.recordWait(timestamp, nowNs);
+        saturation.recordEndedCall(timestamp.issuedNs());
     }
 
     private static void countKeyChanges(RowWaiter call, List<BorrowedRow> unusedRows, RowKeys keys) {
@@ -403,7 +421,7 @@ public final class LoanManager {
 
     /** Releases all rows of a woken call, which is then no longer parked. */
     public void releaseRows(RowWaiter call) {
-        timestamps.recordWait(Objects.requireNonNull(call.timestamp), nowNs);
+        endWait(call);
         borrower.releaseGroupRows(call);
         if (call.reservation != null) {
             call.reservation.releaseAll();
@@ -532,6 +550,7 @@ public final class LoanManager {
             case LoanMessage.Decline decline -> borrower.handleDecline(link, decline, nowNs);
             case LoanMessage.Contention contention -> {
                 timestamps.observeTimestamp(contention.timestamp());
+                saturation.recordContention(nowNs);
                 borrower.handleContention(link, contention);
             }
             case LoanMessage.Return loanReturn -> {
@@ -584,6 +603,7 @@ public final class LoanManager {
             borrower.loadOutbox();
         }
         borrower.expireGroups(nowNs);
+        saturation.recordTick(nowNs);
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);
