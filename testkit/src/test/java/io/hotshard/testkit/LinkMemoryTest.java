@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The memory that loans of large rows take, and that calls finish although it is bounded. */
 final class LinkMemoryTest {
@@ -339,11 +341,24 @@ final class LinkMemoryTest {
 
     @Test
     void refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers() {
+        assertGrowthWithinRowMemory(List.of(HOME, THIRD));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner's own calls can use the growth that it has reserved",
+            withExceptions = AssertionFailedError.class)
+    void refusesGrowthBeyondOwnersSpareMemoryByBorrowerAndOwner() {
+        assertGrowthWithinRowMemory(List.of(HOME, OWNER));
+    }
+
+    /** Each of writerShardIds in turn grows OWNER's rows, before any return arrives. */
+    private static void assertGrowthWithinRowMemory(List<Integer> writerShardIds) {
         int rowMemoryBytes = 16 * MIB;
         try (Scenario scenario = Scenario.startWithRowMemory(rowMemoryBytes)) {
             HeldFrames returns = scenario.network.holdMessages(Return.class);
             List<DirectCall> increments = new ArrayList<>();
-            for (int shardId : List.of(HOME, THIRD)) {
+            for (int shardId : writerShardIds) {
                 for (int index = 0; index < CALL_COUNT; index++) {
                     increments.add(scenario.sendPaddedCall(
                             INCREMENT, shardId, getRows(scenario, OWNER, increments.size()), ROW_BYTES));

@@ -11,6 +11,8 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** How many rows a leader borrows while it lacks CPU time. */
 final class SaturatedBorrowerTest {
@@ -24,8 +26,7 @@ final class SaturatedBorrowerTest {
             runContendedCalls(scenario, 40, PAUSE_MS);
             HeldFrames grants = scenario.network.holdMessages(Grant.class);
             List<DirectCall> calls = sendBurst(scenario, PAUSE_MS);
-            int lentRowCount = scenario.getStatistics(OWNER).lentRowCount();
-            assertTrue(lentRowCount > 0 && lentRowCount <= 128, "lentRowCount=" + lentRowCount);
+            assertLoansLimited(scenario);
 
             // The calls that await an unavailable owner must not stop the others.
             DirectCall localCall = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, 1));
@@ -36,6 +37,17 @@ final class SaturatedBorrowerTest {
 
             grants.releaseFrames();
             calls.forEach(call -> assertEquals(1, call.awaitCount()));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the limit starts after 24 late ticks", withExceptions = AssertionFailedError.class)
+    void limitsLoansWithinOneSecondOfThrottling() {
+        try (Scenario scenario = Scenario.startCluster()) {
+            runContendedCalls(scenario, 10, PAUSE_MS);
+            scenario.network.holdMessages(Grant.class);
+            sendBurst(scenario, PAUSE_MS);
+            assertLoansLimited(scenario);
         }
     }
 
@@ -57,6 +69,11 @@ final class SaturatedBorrowerTest {
             }
             assertWholeBurstBorrows(scenario, PAUSE_MS);
         }
+    }
+
+    private static void assertLoansLimited(Scenario scenario) {
+        int lentRowCount = scenario.getStatistics(OWNER).lentRowCount();
+        assertTrue(lentRowCount > 0 && lentRowCount <= 128, "lentRowCount=" + lentRowCount);
     }
 
     private static void assertWholeBurstBorrows(Scenario scenario, int pauseMs) {

@@ -198,6 +198,11 @@ public final class ClientCall extends TransactionCall {
     }
 
     @Override
+    protected boolean isClientCall() {
+        return true;
+    }
+
+    @Override
     public boolean isAbandoned(long nowNs) {
         return nowNs > abandonedNs;
     }

@@ -341,13 +341,17 @@ public final class LoanManager {
     private void startWait(RowWaiter call) {
         CallTimestamps.Timestamp timestamp = timestamps.issueTimestamp(nowNs);
         call.timestamp = timestamp;
-        saturation.recordParkedCall(timestamp.issuedNs());
+        if (call.isClientCall()) {
+            saturation.recordParkedCall(timestamp.issuedNs());
+        }
     }
 
     private void endWait(RowWaiter call) {
         CallTimestamps.Timestamp timestamp = Objects.requireNonNull(call.timestamp);
         timestamps.recordWait(timestamp, nowNs);
-        saturation.recordEndedCall(timestamp.issuedNs());
+        if (call.isClientCall()) {
+            saturation.recordEndedCall(timestamp.issuedNs());
+        }
     }
 
     private static void countKeyChanges(RowWaiter call, List<BorrowedRow> unusedRows, RowKeys keys) {

@@ -5,6 +5,7 @@ package io.hotshard.engine.loan;
  * that it has borrowed. An owner cannot reclaim a row, so each parked call delays those shards.
  *
  * <p>The signal is late timer ticks. An overloaded leader runs its timers on time, and so does one whose owners or disks are slow.
+ * Only clients' calls count, since a backlog of scheduled calls would otherwise use up the limit.
  */
 final class SaturationDetector {
     private static final int MIN_CALL_LIMIT = 64;
