@@ -340,15 +340,25 @@ final class LinkMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an owner does not reserve the growth that it grants",
-            withExceptions = AssertionFailedError.class)
     void refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers() {
+        assertGrowthWithinRowMemory(List.of(HOME, THIRD));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner's own calls can use the growth that it has reserved",
+            withExceptions = AssertionFailedError.class)
+    void refusesGrowthBeyondOwnersSpareMemoryByBorrowerAndOwner() {
+        assertGrowthWithinRowMemory(List.of(HOME, OWNER));
+    }
+
+    /** Each of writerShardIds in turn grows OWNER's rows, before any return arrives. */
+    private static void assertGrowthWithinRowMemory(List<Integer> writerShardIds) {
         int rowMemoryBytes = 16 * MIB;
         try (Scenario scenario = Scenario.startWithRowMemory(rowMemoryBytes)) {
             HeldFrames returns = scenario.network.holdMessages(Return.class);
             List<DirectCall> increments = new ArrayList<>();
-            for (int shardId : List.of(HOME, THIRD)) {
+            for (int shardId : writerShardIds) {
                 for (int index = 0; index < CALL_COUNT; index++) {
                     increments.add(scenario.sendPaddedCall(
                             INCREMENT, shardId, getRows(scenario, OWNER, increments.size()), ROW_BYTES));
