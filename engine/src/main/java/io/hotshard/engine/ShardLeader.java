@@ -186,22 +186,20 @@ final class ShardLeader {
                 context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
         this.loans = new LoanManager(context, ownership, links, pipeline, metadata, replica::hasArbiter);
-        this.moves = new MoveManager(
-                new MoveContext(
-                        moveTable,
-                        ownership,
-                        links,
-                        effects,
-                        context.store().getResults(),
-                        metadata,
-                        loans::hasLentRows,
-                        loans::findOldestLoanId,
-                        loans::cancelFences,
-                        pipeline::runAfterCommit,
-                        () -> replica.getAppliedPosition().index(),
-                        context.writeLimits(),
-                        context.heap()),
-                context.clusterVersion());
+        this.moves = new MoveManager(new MoveContext(
+                moveTable,
+                ownership,
+                links,
+                effects,
+                context.store().getResults(),
+                metadata,
+                loans::hasLentRows,
+                loans::findOldestLoanId,
+                loans::cancelFences,
+                pipeline::runAfterCommit,
+                () -> replica.getAppliedPosition().index(),
+                context.writeLimits(),
+                context.heap()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor, metadata.getLineage());
         updateRelays(directory.get());

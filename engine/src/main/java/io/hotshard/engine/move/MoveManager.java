@@ -6,7 +6,6 @@ import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Moves hash ranges between shards, with their rows, request results and scheduled calls, while they are served. */
@@ -36,7 +35,7 @@ public final class MoveManager {
     private final ShardLinks links;
     private long nextStepNs;
 
-    public MoveManager(MoveContext context, IntSupplier unusedClusterVersion) {
+    public MoveManager(MoveContext context) {
         ownership = context.ownership();
         links = context.links();
         images = new RangeImages(context);
