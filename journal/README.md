@@ -624,6 +624,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
 - [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
 - [A node with an outdated cache deleted a shard's last replica](bugs/recovery/outdated-cache-deletes-last-replica.md)
+- [`recover` lost commits that a running, removed node had](bugs/recovery/recover-ignores-running-removed-node.md)
 - [`recover` lost intact commits if the other survivor was a deposed leader](bugs/recovery/recover-loses-commits-behind-divergent-log.md)
 - [`recover` lost intact commits behind a damaged checkpoint](bugs/recovery/recover-loses-log-behind-damaged-checkpoint.md)
 - [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)
@@ -743,6 +744,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A completely full file system prevented the discard of a checkpoint](bugs/storage/discard-marker-needs-space.md)
 - [A disk task before the detection of removed files dropped the rows in memory](bugs/storage/disk-task-before-detected-removal.md)
 - [Where an erasure bound conflicts with another promise](bugs/storage/erasure-bounds-conflict.md)
+- [A failed deletion of a replica was not retried](bugs/storage/failed-deletion-is-not-retried.md)
 - [A full disk refused `delete-partition`](bugs/storage/full-disk-refuses-delete-partition.md)
 - [A replica could not open on a completely full file system](bugs/storage/full-file-system-closes-replica.md)
 - [Accepted settings kept a node from starting](bugs/storage/large-segment.md)

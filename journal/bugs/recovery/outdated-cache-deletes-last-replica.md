@@ -18,4 +18,7 @@ replica compares its history with its successors', and only the process that the
 
 **Limits.** A controller of release 0.4.0 reuses a spare without a new version. Damaged files show no version, so a proven abandonment still deletes them.
 
+The first limit is open, and `reproductions/found/reuse/reuse-by-old-controller-deletes-last-replica` shows it. No fix was built. The present cluster version is no evidence, since the
+restored nodes can finalize before the last one returns. Keeping every replica that was created below version 3 would [retain deleted rows](kept-replica-retains-deleted-rows.md).
+
 **Tests.** `SpareShardRemovalTest`: `keepsReplicaWhoseLastUseIsMissingFromItsNodesCache` and `keepsReplicaWithALaterUseThanThatOfAProvenAbandonment`.

@@ -44,7 +44,9 @@ final class ForcedElection {
             }
         }
         // A stopped replica could have the shard's only data.
-        List<Integer> stoppedNodeIds = listStoppedNodeIds();
+        List<Integer> stoppedNodeIds = listStoppedNodeIds().stream()
+                .filter(nodeId -> !survey.removedNodeIds().contains(nodeId))
+                .toList();
         if (!plan.hasUsableData() && !stoppedNodeIds.isEmpty()) {
             throw new ConfigurationException("nothing was changed, because no running replica of shardId="
                     + shard.shardId() + " has usable data; start nodes " + stoppedNodeIds
@@ -98,12 +100,13 @@ final class ForcedElection {
     }
 
     private List<Integer> listStoppedNodeIds() {
-        return shard.selectNodeIds(
-                replica -> replica.state() == ReplicaState.UNREACHABLE && isRemainingDataReplica(replica));
+        return shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE && !replica.arbiter());
     }
 
+    /** A removed node counts while its replica is open, since it can have the most recent log. */
     private boolean isRemainingDataReplica(ReplicaSummary replica) {
-        return !replica.arbiter() && !survey.removedNodeIds().contains(replica.nodeId());
+        return !replica.arbiter()
+                && (replica.hasOpenState() || !survey.removedNodeIds().contains(replica.nodeId()));
     }
 
     /** A majority that needs a rejoining replica, or an old copy, can lack commits that a stopped node has. */

@@ -142,6 +142,24 @@ final class ForcedElectionTest {
     }
 
     @Test
+    void countsRunningRemovedNodeAndNamesStoppedOne() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.close();
+            startNodes(cluster, 0, 1);
+            ClusterSurvey survey = cluster.admin.surveyCluster();
+
+            String risk = new ForcedElection(
+                            survey.status().shards().getFirst(),
+                            new ClusterSurvey(survey.status(), survey.reportsByNodeId(), List.of(1, 2)))
+                    .describeRisk();
+
+            assertTrue(risk.contains("trusts the replicas on nodes [0, 1]"), risk);
+            assertTrue(risk.contains("unreachable nodes [2]"), risk);
+        }
+    }
+
+    @Test
     void refusesShardWithReplicaOnOlderRelease() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
             cluster.close();

@@ -15,6 +15,7 @@ import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ final class ReplicaSupervisor {
 
     /** The tombstones whose storage has failed. Each can be on disk, so its replica must not reopen. */
     private final Map<Integer, Marker> unstoredTombstonesByShardId = new HashMap<>();
+
+    /** The tombstones whose files remain after a failed deletion. */
+    private final Set<Marker> undeletedTombstones = new LinkedHashSet<>();
 
     /** The abandoned shards whose last use that this node knows of has ended in the directory's history. */
     private final Set<Integer> vacatedShardIds = new HashSet<>();
@@ -152,6 +156,19 @@ final class ReplicaSupervisor {
     void reconcileReplicas() {
         assignedKindsByShardId.keySet().forEach(this::reconcileReplica);
         getStoredShardIds().forEach(this::reconcileReplica);
+        retryDeletions();
+    }
+
+    /** Like {@link #resumeDeletions}, it never follows the creation of the shard's next replica. */
+    private void retryDeletions() {
+        for (Marker tombstone : List.copyOf(undeletedTombstones)) {
+            if (!busyShardIds.contains(tombstone.shardId())) {
+                undeletedTombstones.remove(tombstone);
+                if (tombstone.equals(markersByShardId.get(tombstone.shardId()))) {
+                    deleteFiles(tombstone);
+                }
+            }
+        }
     }
 
     private void reconcileReplica(int shardId) {
@@ -321,7 +338,12 @@ final class ReplicaSupervisor {
 
     private void deleteFiles(Marker tombstone) {
         int shardId = tombstone.shardId();
-        tasks.submitWork("delete the files of shardId=" + shardId, () -> files.deleteReplicaFiles(shardId), _ -> {});
+        tasks.submitWork(
+                "delete the files of shardId=" + shardId, () -> files.deleteReplicaFiles(shardId), succeeded -> {
+                    if (!succeeded) {
+                        undeletedTombstones.add(tombstone);
+                    }
+                });
     }
 
     private void finishStep(Marker marker, boolean succeeded) {

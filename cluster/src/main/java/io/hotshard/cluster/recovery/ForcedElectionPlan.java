@@ -23,7 +23,7 @@ public final class ForcedElectionPlan {
         this(wholeSurvey, List.of());
     }
 
-    /** remainingNodeIds are the nodes with the shard's data that the cluster has not removed. An empty list keeps the voters. */
+    /** remainingNodeIds are the nodes with the shard's data that run or are not removed. An empty list keeps the voters. */
     public ForcedElectionPlan(ReplicaSurvey wholeSurvey, List<Integer> remainingNodeIds) {
         Map<Integer, ReplicaStatus> statusesByNodeId = new LinkedHashMap<>(wholeSurvey.statusesByNodeId());
         statusesByNodeId.values().removeIf(status -> status.role() == ReplicaStatus.Role.ARBITER);
@@ -36,7 +36,7 @@ public final class ForcedElectionPlan {
         this.unusableNodeIds = Survivor.selectUnusableNodeIds(survey.statusesByNodeId());
     }
 
-    /** A restored directory can have removed the voters of a shard whose record it had lost. They never return. */
+    /** A restored directory can have removed the voters of a shard whose record it had lost. They need not return. */
     private static List<Integer> selectAdoptedNodeIds(ReplicaSurvey survey, List<Integer> remainingNodeIds) {
         List<Integer> dataSet = survey.listArbiterNodeIds().isEmpty() ? List.of() : selectDataSet(survey);
         List<List<Integer>> voterSets = dataSet.isEmpty() ? survey.voterSets() : List.of(dataSet);

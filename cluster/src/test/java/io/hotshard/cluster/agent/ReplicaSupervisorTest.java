@@ -1,8 +1,10 @@
 package io.hotshard.cluster.agent;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeFiles.Marker;
 import io.hotshard.cluster.agent.NodeFiles.MarkerKind;
 import io.hotshard.cluster.directory.ClusterState;
@@ -43,6 +45,43 @@ final class ReplicaSupervisorTest {
 
         assertEquals(List.of(SHARD_ID), List.copyOf(supervisor.getOpenShardIds()));
         assertEquals(MarkerKind.REPLICA, files.readMarkers().get(SHARD_ID).kind());
+    }
+
+    @Test
+    void retriesFailedDeletion() throws IOException {
+        ReplicaSupervisor supervisor = failDeletion();
+
+        supervisor.reconcileReplicas();
+        disk.runUntilIdle();
+
+        assertEquals(List.of(), replicaFiles.listFiles());
+    }
+
+    @Test
+    void retriesNoDeletionAfterReassignment() throws IOException {
+        ReplicaSupervisor supervisor = failDeletion();
+        supervisor.applyState(createState(3, ASSIGNED));
+        disk.runUntilIdle();
+        ShardReplica.format(replicaFiles, List.of(0));
+        List<String> fileNames = replicaFiles.listFiles();
+
+        supervisor.reconcileReplicas();
+        disk.runUntilIdle();
+
+        assertEquals(fileNames, replicaFiles.listFiles());
+    }
+
+    private ReplicaSupervisor failDeletion() throws IOException {
+        ShardReplica.format(replicaFiles, List.of(0));
+        files.replaceMarker(null, new Marker(SHARD_ID, 2, MarkerKind.TOMBSTONE));
+        ReplicaSupervisor supervisor = new ReplicaSupervisor(
+                0, 1, ControlOptions.createDefault(1 << 30), null, host, files, new FileTasks(disk));
+        replicaFiles.crashAfterOperations(0);
+        supervisor.resumeDeletions();
+        disk.runUntilIdle();
+        replicaFiles.restartProcess();
+        assertNotEquals(List.of(), replicaFiles.listFiles());
+        return supervisor;
     }
 
     private static ClusterState createState(long version, ReplicaSet replicas) {

@@ -48,6 +48,7 @@ final class PolicyModel {
     @Nullable
     String hotPartition;
 
+    long leaderTerm = 1;
     boolean completesChanges = true;
 
     /** Whether a change completes only once its new members are live, as on real nodes. */
@@ -205,7 +206,7 @@ final class PolicyModel {
         return Optional.of(new LeaderReport(
                 shard.shardId(),
                 nodeId,
-                1,
+                leaderTerm,
                 completesChanges ? completeChange(shard) : 0,
                 liveMemberIds,
                 liveMemberIds,

@@ -17,19 +17,55 @@ final class SpareShardPolicyTest {
 
     @Test
     void abandonsShardOnlyAfterALeaderOfThePreviousReleaseHasCommitted() {
-        addStoppedShard(ReplicaSet.createStable(NODE_IDS), NodeRecord.State.ACTIVE);
-        model.previousReleaseNodeIds.add(
-                model.state.getShard(0).getDataNodeIds().getFirst());
-        model.runFor(60);
-
-        model.completesChanges = false;
-        model.applyCommand(new Command.RemoveNode(6));
-        model.runFor(120);
-        assertEquals(NODE_IDS, getReplicas().dataNodeIds());
+        addLeaderOfPreviousRelease();
+        startBlockedRemoval();
 
         model.completesChanges = true;
-        model.runFor(120);
-        assertEquals(List.of(), getReplicas().dataNodeIds());
+        assertAbandonmentAfterChanges(1);
+    }
+
+    @Test
+    void abandonsShardOnceTheLeaderIsUpgraded() {
+        addLeaderOfPreviousRelease();
+        startBlockedRemoval();
+
+        model.previousReleaseNodeIds.clear();
+        assertAbandonmentAfterChanges(1);
+    }
+
+    @Test
+    void repeatsBarrierThatCompletesInALaterTerm() {
+        addLeaderOfPreviousRelease();
+        startBlockedRemoval();
+
+        model.leaderTerm++;
+        model.completesChanges = true;
+        assertAbandonmentAfterChanges(2);
+    }
+
+    @Test
+    void startsBarrierOnlyAfterAChangeInProgress() {
+        addLeaderOfPreviousRelease();
+        ShardRecord shard = model.state.getShard(0);
+        Plan plan = new Plan(model.state);
+        plan.putShard(shard.withReplicas(shard.replicas().startChange(shard.getDataNodeIds())));
+        model.state = plan.getState();
+        startBlockedRemoval();
+
+        model.completesChanges = true;
+        assertAbandonmentAfterChanges(2);
+    }
+
+    @Test
+    void repeatsBarrierAfterItsConditionHasLapsed() {
+        addLeaderOfPreviousRelease();
+        startBlockedRemoval();
+
+        model.isDisconnected = _ -> true;
+        model.runFor(10);
+        model.isDisconnected = _ -> false;
+        model.completesChanges = true;
+        assertAbandonmentAfterChanges(2);
     }
 
     @Test
@@ -73,6 +109,29 @@ final class SpareShardPolicyTest {
 
         assertEquals(List.of(), getReplicas().dataNodeIds());
         assertFalse(getReplicas().isAbandonedAsUnused());
+    }
+
+    private void addLeaderOfPreviousRelease() {
+        addStoppedShard(ReplicaSet.createStable(NODE_IDS), NodeRecord.State.ACTIVE);
+        model.previousReleaseNodeIds.add(
+                model.state.getShard(0).getDataNodeIds().getFirst());
+        model.runFor(60);
+    }
+
+    /** Leaves shard 0 in its first membership change. */
+    private void startBlockedRemoval() {
+        model.completesChanges = false;
+        model.applyCommand(new Command.RemoveNode(6));
+        model.runFor(120);
+        assertEquals(NODE_IDS, getReplicas().dataNodeIds());
+        assertEquals(1, model.state.getShard(0).replicas().version());
+    }
+
+    /** changeCount is the expected number of membership changes of shard 0. */
+    private void assertAbandonmentAfterChanges(int changeCount) {
+        model.runFor(120);
+        assertEquals(List.of(), getReplicas().dataNodeIds());
+        assertEquals(changeCount, model.state.getShard(0).replicas().version());
     }
 
     private void addStoppedShard(ReplicaSet replicas, NodeRecord.State nodeState) {

@@ -88,13 +88,16 @@ final class Surveyor {
         try {
             long wallTimeMs = System.currentTimeMillis();
             Survey survey = surveyNodes(errors);
-            return new ClusterSurvey(
-                    new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(wallTimeMs),
-                    survey.reports(),
-                    survey.state().getNodes().stream()
-                            .filter(NodeRecord::isRemoved)
-                            .map(NodeRecord::nodeId)
-                            .toList());
+            List<Integer> removedNodeIds = survey.state().getNodes().stream()
+                    .filter(NodeRecord::isRemoved)
+                    .map(NodeRecord::nodeId)
+                    .toList();
+            ClusterStatus status =
+                    new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(wallTimeMs);
+            if (collectRemovedVoterReports(status, survey, errors)) {
+                status = new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(wallTimeMs);
+            }
+            return new ClusterSurvey(status, survey.reports(), removedNodeIds);
         } catch (IOException e) {
             List<NodeSummary> nodes = cluster.nodes().stream()
                     .map(node -> new NodeSummary(
@@ -127,6 +130,27 @@ final class Surveyor {
                             List.of()),
                     Map.of());
         }
+    }
+
+    /**
+     * A restored directory can have removed a node that has the most recent log of a shard without a leader. Returns whether
+     * such a node has added its report. The request has the token, so no node is asked that the shard's record omits.
+     */
+    private boolean collectRemovedVoterReports(ClusterStatus status, Survey survey, Map<Integer, String> errors) {
+        ClusterState state = survey.state();
+        Map<Integer, NodeStatus> reports = survey.reports();
+        List<Integer> nodeIds = status.shards().stream()
+                .filter(shard -> shard.leaderNodeId() == null)
+                .flatMap(shard -> state.getShard(shard.shardId()).replicas().getNodeIds().stream())
+                .filter(nodeId -> state.getNode(nodeId).isRemoved() && !reports.containsKey(nodeId))
+                .distinct()
+                .toList();
+        collectReports(nodeIds, reports, errors);
+        // Another node can have taken over the address.
+        reports.entrySet()
+                .removeIf(entry ->
+                        nodeIds.contains(entry.getKey()) && entry.getValue().nodeId() != entry.getKey());
+        return nodeIds.stream().anyMatch(reports::containsKey);
     }
 
     Survey surveyNodes() throws IOException {
