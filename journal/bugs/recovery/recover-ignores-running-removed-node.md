@@ -10,4 +10,6 @@
 
 **Cost.** While such a shard has no leader, a survey can take one more timeout, and sends its token to the removed node's former address.
 
+**Limit.** A shard that the removed node leads was still degraded after 35 s. Stopping that node and repeating the command kept the write and repaired the shard, so the risk text advises it.
+
 **Tests.** `ForcedElectionTest.countsRunningRemovedNodeAndNamesStoppedOne`, and for the survey `reproductions/found/reuse/recover-ignores-running-removed-node`.

@@ -79,6 +79,14 @@ final class ForcedElection {
                     + shard.shardId() + "/" + AbandonedFiles.NAME_PREFIX + "* until you delete them.\n");
         }
         text.append(describeStoppedNodes(trustedNodeIds));
+        List<Integer> removedNodeIds = trustedNodeIds.stream()
+                .filter(survey.removedNodeIds()::contains)
+                .toList();
+        if (!removedNodeIds.isEmpty()) {
+            text.append(
+                    "Nodes " + removedNodeIds + " are removed, so the shard can stay degraded. If it does, wait until"
+                            + " 'hotshard status' shows no lag on its other running replicas, stop those removed nodes, and repeat this command.\n");
+        }
         if (!plan.hasUsableData()) {
             text.append("No replica has data, so the shard resumes WITHOUT ANY ROWS, except those that a recent move"
                     + " brought: they return AS THEY WERE AT THAT MOVE, without the later transactions.\n");

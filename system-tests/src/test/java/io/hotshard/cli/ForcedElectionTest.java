@@ -156,6 +156,7 @@ final class ForcedElectionTest {
 
             assertTrue(risk.contains("trusts the replicas on nodes [0, 1]"), risk);
             assertTrue(risk.contains("unreachable nodes [2]"), risk);
+            assertTrue(risk.contains("Nodes [1] are removed"), risk);
         }
     }
 
