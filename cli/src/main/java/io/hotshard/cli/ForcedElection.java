@@ -44,7 +44,9 @@ final class ForcedElection {
             }
         }
         // A stopped replica could have the shard's only data.
-        List<Integer> stoppedNodeIds = listStoppedNodeIds();
+        List<Integer> stoppedNodeIds = listStoppedNodeIds().stream()
+                .filter(nodeId -> !survey.removedNodeIds().contains(nodeId))
+                .toList();
         if (!plan.hasUsableData() && !stoppedNodeIds.isEmpty()) {
             throw new ConfigurationException("nothing was changed, because no running replica of shardId="
                     + shard.shardId() + " has usable data; start nodes " + stoppedNodeIds
@@ -77,6 +79,14 @@ final class ForcedElection {
                     + shard.shardId() + "/" + AbandonedFiles.NAME_PREFIX + "* until you delete them.\n");
         }
         text.append(describeStoppedNodes(trustedNodeIds));
+        List<Integer> removedNodeIds = trustedNodeIds.stream()
+                .filter(survey.removedNodeIds()::contains)
+                .toList();
+        if (!removedNodeIds.isEmpty()) {
+            text.append(
+                    "Nodes " + removedNodeIds + " are removed, so the shard can stay degraded. If it does, wait until"
+                            + " 'hotshard status' shows no lag on its other running replicas, stop those removed nodes, and repeat this command.\n");
+        }
         if (!plan.hasUsableData()) {
             text.append("No replica has data, so the shard resumes WITHOUT ANY ROWS, except those that a recent move"
                     + " brought: they return AS THEY WERE AT THAT MOVE, without the later transactions.\n");
@@ -98,12 +108,13 @@ final class ForcedElection {
     }
 
     private List<Integer> listStoppedNodeIds() {
-        return shard.selectNodeIds(
-                replica -> replica.state() == ReplicaState.UNREACHABLE && isRemainingDataReplica(replica));
+        return shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE && !replica.arbiter());
     }
 
+    /** A removed node counts while its replica is open, since it can have the most recent log. */
     private boolean isRemainingDataReplica(ReplicaSummary replica) {
-        return !replica.arbiter() && !survey.removedNodeIds().contains(replica.nodeId());
+        return !replica.arbiter()
+                && (replica.hasOpenState() || !survey.removedNodeIds().contains(replica.nodeId()));
     }
 
     /** A majority that needs a rejoining replica, or an old copy, can lack commits that a stopped node has. */
